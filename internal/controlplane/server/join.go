@@ -119,7 +119,12 @@ func checkJoined(t *state.Transaction, peer security.Peer) error {
 		return api.NewError(api.ErrUnavailable, "the controllers have no record of %s or of any node, and wait for a node that has its data",
 			peer)
 	}
-	if err := recovery.AssumeAbsence.CheckTransaction(t); err != nil {
+	operation := recovery.AssumeAbsence
+	if record != nil && record.ID == peer.ID && record.PublicKey == nil {
+		// The nodes have supplied the name and its ID, so only a revocation can stand against the certificate.
+		operation = recovery.UseKeys
+	}
+	if err := operation.CheckTransaction(t); err != nil {
 		return err
 	}
 	return recovery.AdoptCertificate(t, peer)

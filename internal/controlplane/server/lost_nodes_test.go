@@ -145,8 +145,17 @@ func TestConfirmedGroupServesWhileOtherNamesWait(t *testing.T) {
 	film := c.createAllocation("film")
 	members, spares := splitMembers(nodes, c.fetchGroup(film.ID.Group))
 	members[0].catalog = []api.CatalogEntry{{Allocation: film}}
+	gatewayConfig, err := c.joinCluster(security.RoleGateway, "gateway-0", t.TempDir())
+	require.NoError(t, err)
+	registerGateway := func() {
+		gateway, err := api.ConnectGateway(t.Context(), gatewayConfig, "gateway-0.invalid:1")
+		require.NoError(t, err)
+		gateway.Close()
+	}
+	registerGateway()
 	c.wipeControllersWithout(nodes)
 	c.restartNodes(members...)()
+	registerGateway()
 	require.NoError(t, getError(c.admin.ResolveAllocation(t.Context(), "film")))
 	require.False(t, c.isCurrent())
 

@@ -75,6 +75,7 @@ func (c *testCluster) restartNodes(nodes ...*testNode) (wait func()) {
 func (c *testCluster) restartWithLostState(node *testNode) {
 	image := node.disk.copyImage()
 	node.advancePosition()
+	require.NoError(c.t, node.FlushPosition(c.t.Context()))
 	node.Close()
 	node.disk = image
 	require.NoError(c.t, c.startNode(c.t.Context(), node))
