@@ -54,6 +54,11 @@ The router's search after a failed home reads the summaries as well. Its test th
 No rule separates a virtual-host request to an unknown domain from a path-style request to a DNS name. The earlier guess, by the key's buckets, misread the rest.
 The gateway now refuses every name with a dot that it does not know as its own. Deployments behind such a name need `--domain`, and the error says so.
 
+## Branches on User-Agent
+
+Only the refusal of s3fs 1.90 became a setting. The others stay, because documented clients need them with their default settings: pyarrow times out after 3 s without the early status of a copy,
+boto3 after 60 s without interim responses, and rclone cannot address a key with a control character unless its listing fails as S3's does.
+
 ## What remains
 
 s5cmd, restic and the AWS CLI 2.34 send no invocation ID, and rclone 1.73 draws a new one. The two scripts that showed the repetitions pass with the AWS CLI 2.36.47, and still fail with 2.34.24.

@@ -24,7 +24,9 @@ func newGatewayCommand() *cobra.Command {
 	flags.BoolVar(&config.AllowsPlainHTTP, "allow-plain-http", false,
 		"serve unencrypted HTTP on an address other than loopback, such as behind a TLS proxy")
 	flags.StringSliceVar(&config.Domains, "domain", nil,
-		"comma-separated `names` under which BUCKET.NAME selects a bucket (virtual-host style)")
+		"comma-separated DNS `names` of the endpoint; BUCKET.NAME selects a bucket (virtual-host style)")
+	flags.StringSliceVar(&config.ReadOnlyClients, "read-only-clients", []string{gateway.DefaultReadOnlyClient},
+		"comma-separated `products` at the start of a User-Agent whose writes are refused, because they corrupt files")
 	flags.StringVar(&config.ForwardListenAddress, "forward-listen", "",
 		"`address` to bind for writes that other gateways and Go clients forward")
 	flags.StringVar(&config.ForwardAdvertiseAddress, "forward-advertise", "", "`address` that they dial (default: --forward-listen)")

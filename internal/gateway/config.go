@@ -26,8 +26,10 @@ type Config struct {
 	// AllowsPlainHTTP permits an endpoint without TLS on an address other than loopback. It is off by default, because files and
 	// presigned URLs are then readable on the network. It saves the cost of TLS behind a proxy or on a trusted network: journal/review.md.
 	AllowsPlainHTTP bool
-	// Domains enable virtual-host style: a request to BUCKET.DOMAIN has only the key in its path.
+	// Domains are host names of the endpoint. A request to BUCKET.DOMAIN has only the key in its path.
 	Domains []string
+	// ReadOnlyClients has the first words of the User-Agent values whose writes are refused. It should include DefaultReadOnlyClient.
+	ReadOnlyClients []string
 	// ForwardListenAddress is the host:port on which other gateways and Go clients hand over writes.
 	ForwardListenAddress string
 	// ForwardAdvertiseAddress is the address that they dial. The default is ForwardListenAddress.

@@ -24,8 +24,8 @@ type handler struct {
 	// store is the file API of engine.
 	store       *client.Client
 	signingKeys signingKeyCache
-	// domains are those of Config.
-	domains []string
+	// domains and readOnlyClients are those of Config.
+	domains, readOnlyClients []string
 	// ownHosts are the configured host names that include no bucket.
 	ownHosts []string
 	logger   *slog.Logger
@@ -37,7 +37,7 @@ type handler struct {
 
 func newHandler(e *engine.Engine, config *Config, measured *metrics) *handler {
 	return &handler{
-		control: e.GetControl(), engine: e, store: (*client.Client)(e),
+		control: e.GetControl(), engine: e, store: (*client.Client)(e), readOnlyClients: config.ReadOnlyClients,
 		domains: config.Domains, ownHosts: listOwnHosts(config), logger: config.Logger, failures: newFailureLog(config.Logger), metrics: measured,
 		requestLimiter:  limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
 		deletionLimiter: limiter.NewLimiter[string](maxConcurrentDeletions),
@@ -90,7 +90,7 @@ func (h *handler) serveRequest(r *request) error {
 	case readBucket:
 		err = h.authorizeBucket(r, api.AccessRead)
 	case writeBucket:
-		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), refuseDefectiveWriter(r))
+		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), h.refuseDefectiveWriter(r))
 		r.requestID = r.deriveRequestID()
 	case administer:
 		if !r.accessKey.Admin {

@@ -88,8 +88,9 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	if err != nil {
 		return nil, err
 	}
-	n := &NodeClient{Client: client, shards: loadShardStore(node.Disk), RunID: cluster.NewRunID(rand.Uint64), positionChanged: make(chan struct{}, 1)}
+	n := &NodeClient{Client: client, RunID: cluster.NewRunID(rand.Uint64), positionChanged: make(chan struct{}, 1)}
 	n.listCatalog, n.recordChanged, n.catalogDigestsChanged = node.ListCatalog, make(chan struct{}, 1), make(chan struct{}, 1)
+	n.shards = loadShardStore(node.Disk)
 	if err := n.proveDisk(ctx, node, GetStoreOwner(config.Credentials)); err != nil {
 		client.Close()
 		return nil, fmt.Errorf("register %s: %w", config.Credentials.Self, err)

@@ -87,7 +87,7 @@ func hasInvalidLastRecord(directory string) bool {
 	if err != nil {
 		return false
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
 	for record := new(walpb.Record); decoder.Decode(record) == nil; {
 		if record.GetType() == wal.CrcType {
