@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -130,4 +131,25 @@ func TestBypassedWriteSucceedsAfterItsKnownVersionIsPruned(t *testing.T) {
 	}
 	otherWriter.RequireApplied(otherWriter.MakeChange(history.Change{Kind: history.ChangePrune, Version: history.RetainedRecords}))
 	require.Equal(t, history.StatusOK, b.commitForResult().Status)
+}
+
+func TestBypassedWriteHasAnUnknownOutcomeOnceTheResultsHaveExpired(t *testing.T) {
+	b, otherWriter := startWithHungHome(t)
+	deletion, pendingCount := history.Change{Kind: history.ChangeDelete, Path: "absent", IgnoreAbsent: true}, 0
+	for index := range history.MaxSummarizedResults + 1 {
+		pendingCount++
+		otherWriter.Coordinator.Submit(otherWriter.MakeChange(deletion), func(_ history.Result, err error) {
+			require.NoError(t, err)
+			pendingCount--
+		})
+		if index%256 == 0 {
+			require.True(t, b.clock.AdvanceUntil(time.Minute, func() bool { return pendingCount == 0 }))
+		}
+	}
+	for range 2 * history.RetainedRecords {
+		otherWriter.RequireApplied(otherWriter.MakeChange(history.Change{Kind: history.ChangePrune, Version: math.MaxUint64}))
+	}
+	_, err := b.commitWrite(makeTestWrite())
+	require.ErrorIs(t, err, wire.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, errResultPruned.Error())
 }

@@ -115,7 +115,7 @@ func (w *routedWrite) checkResult(result history.Result, err error) {
 	s.markWriteError(err)
 	s.markIf(errors.Is(err, context.Canceled), markRoutedCancellation)
 	s.markIf(o.hasStaleCopy && err == nil, markRepeatedWithNewID)
-	s.markIf(o.hasStaleCopy && o.result != nil && err != nil, markStaleAfterApplied)
+	s.markIf(o.hasStaleCopy && o.result != nil && (err != nil || result.Duplicate), markStaleAfterApplied)
 	isUnevaluated := result.Status == history.StatusStale || result.Status == history.StatusBatchFull
 	switch {
 	case errors.Is(err, wire.ErrOutcomeUnknown):
