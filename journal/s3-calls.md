@@ -37,6 +37,9 @@ The kernel merges unread packets. A body that trickles in during a pause therefo
 | Search the log only for a repetition | Free for first attempts. But the search grows with the write rate, and misses a proxy's repetition and a late first attempt |
 | One replicated key for each call (chosen) | It locates the result in the batch's record, and is deleted with it |
 
+Each member looks up one more key and writes it, with about 40 bytes. To measure that, `ostraka bench --mix put=1 --rate 3000` ran for 20 s against 10 nodes, alternately without and with an invocation ID.
+All processes together used 1,138, 1,452 and 1,152 µs of CPU for each PUT without it, and 1,455, 1,578 and 1,184 µs with it. The machine's load average was 80 to 105, so the cost of 3 to 28% is uncertain.
+
 Only a success and a conflict are final. A repetition can also fail before its commit, and because of the first attempt: the upload is gone, or the quota is full.
 A read of the result would leave a first attempt that is still on its way. So the gateway commits a cancellation, which returns the recorded result or ends the earlier attempts.
 It carries the attempt's number, because SDKs also repeat some refusals.

@@ -53,6 +53,7 @@ func TestS3(t *testing.T) {
 		{"fragmented-source", testPartCopiesLeaveExtentsForFurtherParts}, {"closed-connection", testWritesWithoutAWaitingClient},
 		{"repeated-puts", testRepeatedPutsAndDeletions}, {"repeated-copies", testRepeatedCopies},
 		{"repeated-multipart", testRepeatedMultipartCalls}, {"abandoned-last-writer", testAbandonedWritesWithLastWriterWins},
+		{"abandoned-part", testAbandonedPartReplacesNoLaterPart},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

@@ -3,9 +3,11 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -122,4 +124,21 @@ func testAbandonedWritesWithLastWriterWins(f *fixture) {
 	require.NoError(f, allocation.UpdateSettings(f.ctx, client.SettingsUpdate{LastWriterWins: new(true)}))
 	f.mustPut("file", makeData(1))
 	requireLaterSaveSurvives(f, (*net.TCPConn).CloseWrite)
+}
+
+func testAbandonedPartReplacesNoLaterPart(f *fixture) {
+	key := aws.String("file")
+	upload, err := f.s3.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: key})
+	require.NoError(f, err)
+	uploadPart := func(sender *fixture, size int) error {
+		_, err := sender.s3.UploadPart(f.ctx, &s3.UploadPartInput{
+			Bucket: f.bucket, Key: key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: bytes.NewReader(makeData(size)),
+		})
+		return err
+	}
+	abandoning := f.withPausedGateway(func(socket *net.TCPConn) error {
+		time.Sleep(overlapMargin)
+		return errors.Join(socket.CloseWrite(), uploadPart(f.withSecondGateway(), 2))
+	})
+	f.requireError(uploadPart(abandoning, 1), http.StatusConflict, "OperationAborted")
 }

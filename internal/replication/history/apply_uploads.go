@@ -130,6 +130,9 @@ func deriveRangeDigest(source *File, offset, length int64) ContentDigest {
 func (a *applier) replacePart(change *Change, upload *uploadRecord, part *File) Status {
 	key := a.keys.makePartKey(change.Path, change.Upload, change.PartNumber)
 	if previous := decodeFile(a.getValue(key)); previous != nil {
+		if a.operation.IsUnattended && previous.Version > a.operation.BaseVersion {
+			return StatusConflict
+		}
 		upload.extentCount -= len(previous.Extents)
 		a.releasePart(previous)
 	}

@@ -68,7 +68,8 @@ func (o *Operation) MayConflict() bool {
 		if change.Kind.IsPrefix() {
 			isGuarded = guarded.hasPrefix
 		}
-		writesPath := change.Kind.writesFiles() || change.Kind == ChangeCreateCheckedUpload
+		writesPath := change.Kind.writesFiles() || change.Kind == ChangeCreateCheckedUpload ||
+			(o.IsUnattended && change.Kind.hasField(fieldPartNumber))
 		writesSource := change.Kind == ChangeRename || change.Kind == ChangeRenamePrefix
 		if (writesPath && !isGuarded(change.Path)) || (writesSource && !isGuarded(change.Source)) {
 			return true
