@@ -35,6 +35,8 @@ func TestWorkingCopyRecognizesBackups(t *testing.T) {
 		"regenerated":     checkRegeneratedSubdirectoryIsAnEdit,
 		"backup-no-times": checkBackupWithoutTimesRevertsNothing,
 		"backup-edited":   checkEditedBackupRevertsNothing,
+		"backup-draft":    checkBackupOfADraftRevertsNothing,
+		"render-status":   checkRenderMayRepeatItsStatus,
 		"backup-in-place": checkBackupCopiedOverFilesRevertsNothing,
 	})
 }
@@ -416,4 +418,36 @@ func checkBackupCopiedOverFilesRevertsNothing(p *copyPair) {
 	p.requireLastingConflict()
 	p.runCommand(0, "put", p.first+"/sub/c", p.remote+"/sub/c")
 	p.put(0, p.first)
+}
+
+// No transfer has recorded the content that the backup has.
+func checkBackupOfADraftRevertsNothing(p *copyPair) {
+	for index, restore := range []func(string){p.copyToSubdirectory, p.replaceSubdirectory} {
+		p.writeFile(p.first, "sub/c", fmt.Sprint("draft ", index))
+		backup := p.copySubdirectory(p.TempDir() + "/backup")
+		p.writeFile(p.first, "sub/c", fmt.Sprint("final ", index))
+		if p.put(0, p.first); index > 0 {
+			p.fetchStoredChanges("stored", "sub/c", "sub/new")
+		}
+		restore(backup)
+		p.requireLastingConflict()
+		p.get(0, p.first, "--force")
+	}
+}
+
+func checkRenderMayRepeatItsStatus(p *copyPair) {
+	frames := []string{"sub/1", "sub/2", "sub/3", "sub/4", "sub/5"}
+	p.fetchStoredChanges("of another machine", frames...)
+	for index, status := range []string{"c0", "failed", "c0", "failed", "c0"} {
+		if isDirectoryNew := index < 3; isDirectoryNew {
+			p.replaceSubdirectory(p.TempDir())
+		}
+		for _, name := range frames {
+			p.writeFile(p.first, name, fmt.Sprint(name, index))
+		}
+		p.writeFile(p.first, "sub/c", status)
+		p.writeFile(p.first, "sub/stderr", status[2:])
+		p.put(0, p.first, "--delete")
+		p.requireStored(readTree(p.T, p.first))
+	}
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +24,8 @@ func TestWorkingCopyContainsItsRecord(t *testing.T) {
 	runCopyPairChecks(t, map[string]func(*copyPair){
 		"moved":           checkMovedDirectoryKeepsItsRecord,
 		"nested":          checkOuterCopyTakesOverTheRecord,
+		"nested-upload":   checkOuterDownloadRevertsNoInnerUpload,
+		"open-outside":    checkOpenFileOutsideAWorkingCopyIsAConflict,
 		"other-undo":      checkUndoOfAnotherAccountsTransferIsKept,
 		"other-download":  checkAnotherAccountsDownloadIsNoEdit,
 		"other-deletion":  checkRestoreAfterAnotherAccountsDeletionIsKept,
@@ -181,13 +185,57 @@ func checkTransfersWithoutRecord(p *copyPair) {
 
 func checkRecordIsNeverTransferred(p *copyPair) {
 	// Another tool has uploaded a working copy.
-	for _, name := range []string{".ostraka/record.db", "sub/.ostraka.rclonelink", "other/.Ostraka/lock"} {
+	for _, name := range []string{".ostraka/record.db", "other/.Ostraka/lock"} {
 		putFile(p.T, p.allocation, "tree/"+name, []byte("foreign"))
 	}
-	paths := listPaths(p.cluster, "-r", p.remote)
 	require.Zero(p, runTransfer(p.cluster, "get", "-r", "--force", p.remote, p.first).Files)
+
+	// A command names the files of a user that it omits.
+	local := readTree(p.T, p.first)
+	for _, name := range []string{"sub/.ostraka.rclonelink", ".ostraka/notes"} {
+		putFile(p.T, p.allocation, "tree/"+name, []byte("user"))
+		require.Contains(p, p.get(exitFailure, p.first, "--force").Stderr, "skipped tree/"+name)
+		require.NoFileExists(p, p.first+"/"+strings.TrimSuffix(name, ".rclonelink"))
+	}
+	require.Equal(p, local, readTree(p.T, p.first))
+	paths := listPaths(p.cluster, "-r", p.remote)
 	p.put(0, p.first, "--delete", "--force")
+	p.writeFile(p.first, "sub/.ostraka", "user")
+	p.writeFile(p.first, ".ostraka/draft", "user")
+	require.Equal(p, 2, strings.Count(p.put(exitFailure, p.first).Stderr, "is reserved"))
 	require.Equal(p, paths, listPaths(p.cluster, "-r", p.remote))
+}
+
+// The first command on the outer directory waits for an upload in the inner working copy, which outdates its scan.
+func checkOuterDownloadRevertsNoInnerUpload(p *copyPair) {
+	outer := p.TempDir()
+	p.runCommand(0, "get", "-r", p.remote+"/sub", outer+"/sub")
+	lock, err := os.OpenFile(outer+"/sub/.ostraka/lock", os.O_RDWR, 0)
+	require.NoError(p, err)
+	defer lock.Close()
+	require.NoError(p, syscall.FcntlFlock(lock.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_RDLCK}))
+	download := p.cluster.NewCommand("get", "-r", "--delete", p.remote, outer)
+	stderr, err := download.StderrPipe()
+	require.NoError(p, errors.Join(err, download.Start()))
+	message, _ := bufio.NewReader(stderr).ReadString('\n')
+	require.Contains(p, message, "waiting for another command")
+	for _, name := range []string{"sub/c", "sub/new"} {
+		p.writeFile(outer, name, "c1")
+	}
+	// The download keeps waiting for the old inode.
+	require.NoError(p, os.Remove(lock.Name()))
+	p.runCommand(0, "put", "-r", outer+"/sub", p.remote+"/sub")
+	require.NoError(p, errors.Join(lock.Close(), download.Wait()))
+	require.Equal(p, map[string]string{"a": "a0", "b": "b0", "sub/c": "c1", "sub/new": "c1"}, readTree(p.T, outer))
+}
+
+func checkOpenFileOutsideAWorkingCopyIsAConflict(p *copyPair) {
+	directory := writeTree(p.T, map[string]string{"a": "open"})
+	file, err := os.OpenFile(directory+"/a", os.O_WRONLY, 0)
+	require.NoError(p, err)
+	defer file.Close()
+	require.Contains(p, p.runCommand(exitConflict, "get", p.remote+"/a", directory).Stderr, "open for writing")
+	require.Equal(p, map[string]string{"a": "open"}, readTree(p.T, directory))
 }
 
 func checkDownloadDeletions(p *copyPair) {

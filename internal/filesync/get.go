@@ -130,14 +130,6 @@ func resolveLocalTarget(local, remotePath string) string {
 func (s *getSession) getTree(ctx context.Context) error {
 	s.result.Summary = &s.Group.Summary
 	return s.useRecord(ctx, func() error {
-		// The current version is read under the lock. An earlier one could be older than the Bases of the command that held it.
-		if s.options.SelectVersion == nil {
-			version, err := s.Allocation.GetVersion(ctx)
-			if err != nil {
-				return err
-			}
-			s.Allocation, s.Group.Summary.Version = s.Allocation.AtVersion(version), version
-		}
 		files, err := s.planDownload(ctx)
 		if err != nil {
 			return err
@@ -156,7 +148,18 @@ func (s *getSession) newDownload() *apply.Download {
 }
 
 func (s *getSession) planDownload(ctx context.Context) ([]*plan.File, error) {
-	scanned, err := s.FindDownloads(ctx, s.Group.SkipEntry)
+	current := s.Allocation
+	scanned, err := s.scanUnderLocks(ctx, func() (*scan.Result, error) {
+		// The version is read under the locks. An earlier one could be older than the Bases of a command that held one.
+		if s.options.SelectVersion == nil {
+			version, err := current.GetVersion(ctx)
+			if err != nil {
+				return nil, err
+			}
+			s.Allocation, s.Group.Summary.Version = current.AtVersion(version), version
+		}
+		return s.FindDownloads(ctx)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -112,7 +112,7 @@ func (s putSession) findSourceType(ctx context.Context, local, remotePath string
 }
 
 func (s putSession) putTree(ctx context.Context) error {
-	scanned, err := s.FindUploads(ctx, s.Policy.Delete, s.Group.SkipEntry)
+	scanned, err := s.scanUnderLocks(ctx, func() (*scan.Result, error) { return s.FindUploads(ctx, s.Policy.Delete) })
 	if err != nil {
 		return err
 	}

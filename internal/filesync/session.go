@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"path/filepath"
 	"slices"
@@ -90,6 +91,22 @@ func (s *session) useRecord(ctx context.Context, use func() error) (err error) {
 	return use()
 }
 
+// scanUnderLocks repeats scanFiles until it has begun under the lock of each record that it meets.
+func (s *session) scanUnderLocks(ctx context.Context, scanFiles func() (*scan.Result, error)) (scanned *scan.Result, err error) {
+	for hasLocked := true; hasLocked; {
+		if scanned, err = scanFiles(); err != nil {
+			return nil, err
+		}
+		if hasLocked, err = s.Record.OpenInnerStores(ctx, scanned.Files); err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(scanned.Skipped)) {
+		s.Group.SkipEntry(name, scanned.Skipped[name])
+	}
+	return scanned, nil
+}
+
 // attachEntries gives the scanned files their entries, and brings the record up to date with what has happened since the last command.
 // It returns the files on which the command decides, sorted so that a directory precedes its content.
 func (s *session) attachEntries(ctx context.Context, scanned *scan.Result, comparesContents bool) ([]*plan.File, error) {
@@ -102,7 +119,7 @@ func (s *session) attachEntries(ctx context.Context, scanned *scan.Result, compa
 		return nil, UsageError{fmt.Errorf("--no-record does not apply to %s, because the record of a working copy must have every transfer",
 			s.Directory)}
 	}
-	s.Record.EmptyExpiredTrash()
+	s.Record.ShrinkTrash(0)
 	s.resolveIntents(slices.Concat(files, unscanned), scanned)
 	for _, file := range unscanned {
 		isStoredAbsent := !scanned.IsOmitted(file.Name)

@@ -30,7 +30,13 @@ var _ = registerMutants([]mutant{
 		{"filesync/plan/backup.go", "f.ReplacedParentCount+1", "1"},
 	}},
 	{"edited-backup-reverts-download", "internal/filesync/plan.TestReplacedDirectoryWithACopyKeepsFetchedChanges", []edit{
-		{"filesync/plan/backup.go", "f.IsFetched || ", ""},
+		{"filesync/plan/backup.go", "f.IsFetched || !withNewFile", "!withNewFile"},
+	}},
+	{"older-draft-is-an-edit", "internal/filesync/plan.TestOlderFileInAReplacedDirectoryShowsABackup", []edit{
+		{"filesync/plan/backup.go", ":= findOlderFiles(files)", ":= findOlderFiles(nil)"},
+	}},
+	{"generated-file-reverts-download", "internal/filesync/plan.TestGeneratedDirectoryMayRepeatAFewFiles", []edit{
+		{"filesync/plan/backup.go", "!f.repeatsOwnUpload() || ", ""},
 	}},
 	{"intent-ignored", "internal/filesync/plan.TestUndoAfterAKilledTransferIsAConflict", []edit{
 		{"filesync/plan/entry.go", "= Interrupted, Intent{}", "= NoDoubt, Intent{}"},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -44,6 +45,8 @@ type Download struct {
 	writeSlots   chan struct{}
 	staged       []*stagedFile
 	getRetention func() time.Duration
+	// trashMutex excludes the downloads, whose files pass through the trash, while that is emptied.
+	trashMutex sync.RWMutex
 }
 
 // FetchFiles carries out the actions of files, or with isDryRun only lists them.
@@ -169,11 +172,25 @@ func (d *Download) fetchFiles(ctx context.Context, files []*plan.File, fileType 
 		rand.Shuffle(len(window), func(i, j int) { window[i], window[j] = window[j], window[i] })
 	}
 	for _, file := range downloads {
-		if !d.Group.StartTask(file.Type, file.Stored.Size, func() error { return d.fetchFile(ctx, file) }) {
+		if !d.Group.StartTask(file.Type, file.Stored.Size, func() error { return d.fetchWithinSpace(ctx, file) }) {
 			break
 		}
 	}
 	return d.Group.WaitForTasks()
+}
+
+// fetchWithinSpace lets a command replace more bytes than the filesystem has free.
+func (d *Download) fetchWithinSpace(ctx context.Context, file *plan.File) error {
+	d.trashMutex.RLock()
+	err := d.fetchFile(ctx, file)
+	d.trashMutex.RUnlock()
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	d.trashMutex.Lock()
+	defer d.trashMutex.Unlock()
+	d.Record.ShrinkTrash(math.MaxInt64)
+	return d.fetchFile(ctx, file)
 }
 
 func (d *Download) fetchFile(ctx context.Context, file *plan.File) error {
@@ -219,7 +236,7 @@ func (d *Download) newTarget(parent *os.Root, file *plan.File) *localfs.Target {
 	// A command on one entry has no directoryUpdate for its parent.
 	target := &localfs.Target{
 		Parent: parent, Name: path.Base(file.Name), Expected: file.Local, IsForced: d.Policy.Force,
-		WidensParent: file.Name == d.LocalName && d.Record.IsWorkingCopy(),
+		IsSingle: file.Name == d.LocalName, WidensParent: file.Name == d.LocalName && d.Record.IsWorkingCopy(),
 	}
 	if trash := d.Record.GetTrash(file.LocalPath); trash != nil {
 		target.ReserveTrash = func(states ...*plan.Local) (string, error) {

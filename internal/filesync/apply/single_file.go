@@ -63,6 +63,7 @@ func (u *Upload) StoreContent(
 // FetchContent writes content as the regular file file, whichever side has changed. It sets the permissions as cp does.
 func (d *Download) FetchContent(ctx context.Context, file *plan.File, content *client.File) error {
 	file.Action = plan.Transfer
+	d.Record.ShrinkTrash(file.Stored.Size)
 	download := d.makeContent(file, content)
 	// The stored form of a link or a directory is no Base of a regular file.
 	isRegular := download.Mode.IsRegular() && !storedtree.IsDirectoryPath(file.Stored.Path)
@@ -72,6 +73,9 @@ func (d *Download) FetchContent(ctx context.Context, file *plan.File, content *c
 	download.IsModeExact = !d.IsLocalEdit && file.Base != nil && file.Stored.Mode != file.Base.StoredMode
 	return d.runInRoot(ctx, []*plan.File{file}, func() error {
 		written, err := d.newTarget(d.root, file).ReplaceFile(download)
+		if errors.Is(err, localfs.ErrOpenForWriting) {
+			return fmt.Errorf("%w: %s: %w", client.ErrConflict, d.GetLocalPath(file.Name), err)
+		}
 		if err != nil || !d.Record.IsWorkingCopy() {
 			return err
 		}

@@ -63,6 +63,12 @@ func IsSymbolicLink(path string) bool {
 	return err == nil && info.Mode().Type() == fs.ModeSymlink
 }
 
+// IsOpenForWriting is false where FindWriter does not know.
+func IsOpenForWriting(path string) bool {
+	isFound, _ := FindWriter(path)
+	return isFound
+}
+
 func isOnOtherDevice(info fs.FileInfo, otherPath string) bool {
 	other, err := os.Stat(otherPath)
 	return err == nil && other.Sys().(*syscall.Stat_t).Dev != info.Sys().(*syscall.Stat_t).Dev

@@ -41,5 +41,7 @@ func flushMappedWrites(file *os.File) {
 	_ = syscall.Fsync(int(file.Fd()))
 }
 
-// IsOpenForWriting is always false, because an ordinary process cannot take a lease here.
-func IsOpenForWriting(string) bool { return false }
+// FindWriter never knows of a writer, because an ordinary process cannot take a lease here.
+func FindWriter(string) (isFound, isKnown bool) { return false, false }
+
+func hasWritableDescriptor(string) bool { return false }

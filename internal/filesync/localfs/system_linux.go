@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -76,18 +77,32 @@ func flushMappedWrites(file *os.File) {
 	_ = unix.Fdatasync(int(file.Fd()))
 }
 
-// IsOpenForWriting reports whether a process can write to the regular file at path through a descriptor or a mapping.
-// It is false where that is unknown: on other filesystems, and for another user's file.
-func IsOpenForWriting(path string) bool {
+// FindWriter reports whether a process can write to the regular file at path through a descriptor or a mapping.
+// That is unknown on other filesystems than leaseFilesystems, and for another user's file.
+func FindWriter(path string) (isFound, isKnown bool) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW, 0)
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer func() { _ = file.Close() }() // This releases the lease.
 	var filesystem unix.Statfs_t
 	if unix.Fstatfs(int(file.Fd()), &filesystem) != nil || !slices.Contains(leaseFilesystems, uint32(filesystem.Type)) {
-		return false
+		return false, false
 	}
 	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	return errors.Is(err, unix.EAGAIN)
+	isFound = errors.Is(err, unix.EAGAIN)
+	return isFound, isFound || err == nil
+}
+
+// hasWritableDescriptor searches the processes that this account may inspect. It works on any filesystem, but takes milliseconds.
+func hasWritableDescriptor(path string) bool {
+	resolved, _ := ResolveDirectory(path)
+	links, _ := filepath.Glob("/proc/[0-9]*/fd/*")
+	return slices.ContainsFunc(links, func(link string) bool {
+		if target, err := os.Readlink(link); err != nil || target != resolved {
+			return false
+		}
+		info, err := os.Lstat(link) // The permissions of the link are the access mode of the descriptor.
+		return err == nil && info.Mode()&0o200 != 0
+	})
 }

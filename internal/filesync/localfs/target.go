@@ -31,6 +31,8 @@ type Target struct {
 	// Expected is the state that the scan saw, or nil if the file was absent. Unless IsForced, any other state is ErrLocalEdit.
 	Expected *plan.Local
 	IsForced bool
+	// IsSingle means that the command has no other Target, and so can afford a search of the processes for a writer.
+	IsSingle bool
 	// WidensParent lets the download change a read-only Parent. Only one Target of a directory may do so at a time.
 	WidensParent bool
 	// ReserveTrash returns an unused absolute path, at which a file with one of states may lie. If it is nil, the old file is deleted.
@@ -105,8 +107,12 @@ func (t *Target) checkUnchanged() (*plan.Local, error) {
 	} else if !t.IsForced {
 		return nil, ErrLocalEdit
 	}
-	if !t.IsForced && current.Mode.IsRegular() && IsOpenForWriting(t.getPath(t.Name)) {
-		return nil, ErrOpenForWriting
+	if !current.Mode.IsRegular() || (t.IsForced && t.ReserveTrash != nil) {
+		return current, nil // The trash keeps the later writes.
+	}
+	isOpen, isKnown := FindWriter(t.getPath(t.Name))
+	if isOpen || (!isKnown && t.IsSingle && t.ReserveTrash == nil && hasWritableDescriptor(t.getPath(t.Name))) {
+		return current, ErrOpenForWriting
 	}
 	return current, nil
 }
@@ -129,6 +135,9 @@ func (t *Target) releaseFile(displaced string) error {
 // renameTemporary checks the old file again after it has moved it, because a rename can wait for the directory's lock.
 func (t *Target) renameTemporary(temporary *Temporary) error {
 	current, err := t.checkUnchanged()
+	if errors.Is(err, ErrOpenForWriting) && t.IsForced && current.Size == 0 && temporary.Local.Mode.IsRegular() {
+		return t.fillEmptyFile(temporary)
+	}
 	if err != nil {
 		return err
 	}
@@ -160,6 +169,23 @@ func (t *Target) renameTemporary(temporary *Temporary) error {
 		return t.displaceFile(current, displaced, func() error { return t.moveFile(temporary.Name, t.Name) })
 	}
 	return err
+}
+
+// fillEmptyFile keeps the inode of t.Name, for a program that passes the name of its open temporary file.
+func (t *Target) fillEmptyFile(temporary *Temporary) error {
+	source, err := t.Parent.Open(temporary.Name)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = source.Close() }()
+	target, err := t.Parent.OpenFile(t.Name, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = target.ReadFrom(source); err != nil {
+		err = errors.Join(err, target.Truncate(0))
+	}
+	return errors.Join(err, target.Close(), t.Parent.Remove(temporary.Name))
 }
 
 // displaceFile moves t.Name to displaced, and calls replace if it still has the state expected. After an error, it moves it back.

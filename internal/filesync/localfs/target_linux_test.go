@@ -152,14 +152,48 @@ func TestOnlyTheTemporariesOfTheGivenNamesAreRemoved(t *testing.T) {
 	requireOnlyFile(t, target.getPath("file"), "old")
 }
 
-func TestKnownBugWriteToAReplacedFileIsLostWithoutATrash(t *testing.T) {
+func openWithoutTrash(t *testing.T, flags int) (*Target, *os.File) {
 	target, _ := createTarget(t, func(string) {})
-	target.IsForced, target.ReserveTrash = true, nil
-	file, err := os.OpenFile(target.getPath("file"), os.O_WRONLY, 0)
+	target.IsForced, target.IsSingle, target.ReserveTrash = true, true, nil
+	file, err := os.OpenFile(target.getPath("file"), flags, 0)
 	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	return target, file
+}
+
+// Without fstatfs, FindWriter knows as little as on NFS.
+func TestOpenFileIsNotReplacedWithoutATrash(t *testing.T) {
+	for _, hasLeases := range []bool{true, false} {
+		if !hasLeases {
+			disableSystemCall(t, unix.SYS_FSTATFS)
+		}
+		target, file := openWithoutTrash(t, os.O_WRONLY)
+		_, err := target.ReplaceFile(makeContent("download", nil))
+		require.ErrorIs(t, err, ErrOpenForWriting)
+		_, err = file.WriteString("later save")
+		require.NoError(t, err)
+		requireOnlyFile(t, target.getPath("file"), "later save")
+
+		target, file = openWithoutTrash(t, os.O_WRONLY|os.O_TRUNC|os.O_APPEND)
+		_, replaceErr := target.ReplaceFile(makeContent("download", nil))
+		_, err = file.WriteString(" and save")
+		require.NoError(t, errors.Join(replaceErr, err))
+		requireOnlyFile(t, target.getPath("file"), "download and save")
+
+		target, _ = openWithoutTrash(t, os.O_RDONLY)
+		_, err = target.ReplaceFile(makeContent("download", nil))
+		require.NoError(t, err)
+	}
+}
+
+func TestKnownBugWriteOfAnInvisibleWriterIsLostWithoutATrash(t *testing.T) {
+	target, file := openWithoutTrash(t, os.O_WRONLY)
+	// The writer now appears as one on another NFS client does.
+	disableSystemCall(t, unix.SYS_FSTATFS)
+	disableSystemCall(t, unix.SYS_READLINKAT)
 	_, replaceErr := target.ReplaceFile(makeContent("download", nil))
-	_, err = file.WriteString("later save")
-	require.NoError(t, errors.Join(replaceErr, err, file.Close()))
+	_, err := file.WriteString("later save")
+	require.NoError(t, errors.Join(replaceErr, err))
 	requireOnlyFile(t, target.getPath("file"), "download")
-	t.Skip("known bug: outside a working copy, get replaces a file as mv does")
+	t.Skip("known bug: outside a working copy, get replaces a file whose writer the kernel does not show")
 }

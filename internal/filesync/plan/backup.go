@@ -1,26 +1,57 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // MarkBackups sets the Doubt of the files that came from a backup of a part of the working copy, or are absent from one.
 // A backup of all of it needs no rule, because it has its own record. The caller first provides what NeedsDigest asks for.
-// journal/working-copy-record.md has the cases behind the two rules.
+// journal/working-copy-record.md and journal/independent-test-working-copies.md have the cases behind the rules.
 func MarkBackups(files []*File) {
-	markEarlierContent(files)
-	markCopiedDirectories(files)
+	isGenerated := findGeneratedFiles(files)
+	markEarlierContent(files, isGenerated)
+	markCopiedDirectories(files, isGenerated)
 }
 
-// markEarlierContent doubts each file that has returned to an EarlierBase, and the other changes and deletions in its directory.
-func markEarlierContent(files []*File) {
-	var returned []*File
+// repeatedContentWeight is how many files with new content a generated directory must exceed for each one with recorded content.
+const repeatedContentWeight = 2
+
+// findGeneratedFiles returns a predicate for the output of a job: a directory in which most rewritten files have new content.
+// A few others, such as a status or an empty log, can repeat recorded content. New names do not count, because work in a backup adds them.
+func findGeneratedFiles(files []*File) func(*File) bool {
+	scores := map[string]int{}
 	for _, f := range files {
-		if f.findEarlierBase() != nil && f.Comparison != ContentEqual {
+		score := 1
+		if f.findEarlierBase() != nil || (f.hasBaseDigest() && !f.Type.IsDir() && f.ReplacedParentCount > 0) {
+			score = -repeatedContentWeight
+		} else if !f.hasChangedContent() {
+			continue
+		}
+		for parent := range IterateParents(f.LocalPath) {
+			scores[parent] += score
+		}
+	}
+	return func(f *File) bool {
+		directory := f.LocalPath
+		for range max(f.ReplacedParentCount, 1) {
+			directory = GetParentName(directory)
+		}
+		return scores[directory] > 0
+	}
+}
+
+// markEarlierContent doubts each file that has returned to an earlier state, and the other changes and deletions in its directory.
+func markEarlierContent(files []*File, isGenerated func(*File) bool) {
+	returned := findOlderFiles(files)
+	for _, f := range files {
+		if f.findEarlierBase() != nil && f.Comparison != ContentEqual && (!f.repeatsOwnUpload() || !isGenerated(f)) {
 			returned = append(returned, f)
 		} else if f.Doubt != NoDoubt && f.Doubt != Interrupted && f.equalsBase() {
 			f.Doubt = NoDoubt
 		}
 	}
-	if len(returned) == 0 || (len(returned) == 1 && returned[0].isUndo()) {
+	if isUndo := len(returned) == 1 && returned[0].ReplacedParentCount == 0 && returned[0].repeatsOwnUpload(); isUndo || len(returned) == 0 {
 		return
 	}
 	backups := directorySet{}
@@ -38,9 +69,36 @@ func markEarlierContent(files []*File) {
 	}
 }
 
+// findOlderFiles returns the files of replaced directories that were saved before their Base, and so cannot derive from it.
+// A backup has them if it was taken between two transfers. A recorded file that was renamed is an edit.
+func findOlderFiles(files []*File) (older []*File) {
+	for _, f := range files {
+		if f.ReplacedParentCount == 0 || !f.hasChangedContent() || f.Comparison == ContentEqual {
+			continue
+		}
+		savedAt, base := f.Local.ModTime.GetTime(), &f.Base.Local
+		if savedAt.Before(time.Unix(0, base.ChangeTime)) && (f.IsFetched || savedAt.Before(base.ModTime.GetTime())) {
+			older = append(older, f)
+		}
+	}
+	if len(older) == 0 {
+		return nil
+	}
+	recorded := map[uint64]*Local{}
+	for _, f := range files {
+		if f.Base != nil {
+			recorded[f.Base.Local.Inode] = &f.Base.Local
+		}
+	}
+	return slices.DeleteFunc(older, func(f *File) bool {
+		source := recorded[f.Local.Inode]
+		return source != nil && source.ModTime == f.Local.ModTime
+	})
+}
+
 // markCopiedDirectories covers a backup without earlier content: a directory that has replaced the recorded one, and has a copy
 // of a recorded file. A job can generate such a directory too, so if it has anything new, only changes from elsewhere are in doubt.
-func markCopiedDirectories(files []*File) {
+func markCopiedDirectories(files []*File, isGenerated func(*File) bool) {
 	withCopy, withNewFile := directorySet{}, directorySet{}
 	if !slices.ContainsFunc(files, func(f *File) bool { return f.ReplacedParentCount > 0 }) {
 		return
@@ -49,7 +107,7 @@ func markCopiedDirectories(files []*File) {
 		if f.Local == nil || f.Type.IsDir() {
 			continue
 		}
-		if f.hasBaseDigest() {
+		if f.hasBaseDigest() && (f.hasModTime(f.Base.Local.ModTime) || !isGenerated(f)) {
 			withCopy.addParents(f, f.ReplacedParentCount)
 		} else {
 			withNewFile.addParents(f, len(f.LocalPath))
@@ -79,10 +137,14 @@ func (f *File) findEarlierBase() *EarlierBase {
 	return nil
 }
 
-// isUndo reports whether f was newly saved in its recorded directory, and reverts only the uploads of this working copy.
-func (f *File) isUndo() bool {
+// repeatsOwnUpload reports whether f, which has earlier content, was newly saved, and reverts only the uploads of this working copy.
+func (f *File) repeatsOwnUpload() bool {
 	earlier := f.findEarlierBase()
-	return !earlier.PrecedesFetch && f.ReplacedParentCount == 0 && !f.hasModTime(earlier.ModTime)
+	return !earlier.PrecedesFetch && !f.hasModTime(earlier.ModTime)
+}
+
+func (f *File) hasChangedContent() bool {
+	return f.Local != nil && f.Base != nil && !f.Type.IsDir() && !f.hasBaseDigest()
 }
 
 // hasModTime allows for an archive that has rounded modTime down to seconds.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -69,6 +70,32 @@ func TestReplacedDirectoryWithACopyKeepsFetchedChanges(t *testing.T) {
 		saveContent(makeSyncedFile("sub/output", 1), 2, 1):         Transfer,
 		saveContent(makeSyncedFile("generated/fetched", -1), 2, 1): Transfer,
 	})
+}
+
+func TestGeneratedDirectoryMayRepeatAFewFiles(t *testing.T) {
+	requireOutput := func(frameCount int, repeated *File, action Action) {
+		t.Helper()
+		expected := map[*File]Action{}
+		for index := range frameCount {
+			expected[saveContent(makeSyncedFile(fmt.Sprint("sub/frames/", index), -1), 2, 2)] = action
+		}
+		MarkBackups(append(slices.Collect(maps.Keys(expected)), repeated))
+		requireUploads(t, expected)
+	}
+	for _, contents := range [][]int{{1}, {1, 2}} {
+		requireOutput(3, saveContent(makeSyncedFile("sub/status", contents...), 1, 1), Transfer)
+		requireOutput(2, saveContent(makeSyncedFile("sub/status", contents...), 1, 1), Conflict)
+		withRecordedTime := saveContent(makeSyncedFile("sub/status", contents...), 1, 1)
+		withRecordedTime.Local.ModTime.Seconds = 1
+		requireOutput(100, withRecordedTime, Conflict)
+	}
+	requireOutput(100, saveContent(makeSyncedFile("sub/status", 1, -2), 1, 1), Conflict)
+}
+
+func TestOlderFileInAReplacedDirectoryShowsABackup(t *testing.T) {
+	draft := saveContent(makeSyncedFile("sub/draft", 1, 2), 3, 1)
+	draft.Local.ModTime.Seconds, draft.Local.Inode, draft.Base.Local.ChangeTime = 1, 1, 2e9
+	requireUploads(t, map[*File]Action{draft: Conflict, saveContent(makeSyncedFile("sub/absent", -1), 0, 1): Conflict})
 }
 
 func TestUndoAfterAKilledTransferIsAConflict(t *testing.T) {

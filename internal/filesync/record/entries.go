@@ -31,28 +31,47 @@ func makeKey(f *plan.File) (string, bool) {
 	return f.LocalPath + suffix, isRecorded
 }
 
+// OpenInnerStores opens the records below the Location that concern a scanned or a recorded file.
+// If it has locked one, a command there may have ended since the scan, which is then older than the Bases.
+func (r *Record) OpenInnerStores(ctx context.Context, scanned []*plan.File) (hasLocked bool, err error) {
+	lockCount := r.lockCount
+	for _, f := range scanned {
+		f.LocalPath = r.getLocalPath(f.Name)
+		key, _ := makeKey(f)
+		if err := r.findOwner(ctx, plan.GetParentName(key)); err != nil {
+			return false, err
+		}
+	}
+	for index := 0; index < len(r.stores); index++ { //nolint:intrange // findOwner appends to r.stores.
+		for _, key := range slices.Collect(maps.Keys(r.stores[index].values)) {
+			if err := r.findOwner(ctx, plan.GetParentName(key)); err != nil {
+				return false, err
+			}
+		}
+	}
+	return r.lockCount > lockCount, nil
+}
+
 // AttachEntries gives each scanned file its entry, and returns the other recorded files with their local state.
 // Those that are outside lie beside the Location in a replaced directory, and have no Name.
 func (r *Record) AttachEntries(ctx context.Context, scanned []*plan.File) (unscanned, outside []*plan.File, err error) {
-	isScanned := make(map[string]bool, len(scanned))
-	for _, f := range scanned {
-		f.LocalPath = r.getLocalPath(f.Name)
-		key, isRecorded := makeKey(f)
-		if err := r.findOwner(ctx, plan.GetParentName(key)); err != nil {
+	for hasLocked := true; hasLocked; { // A merged store adds keys to an earlier one.
+		if hasLocked, err = r.OpenInnerStores(ctx, scanned); err != nil {
 			return nil, nil, err
 		}
+	}
+	isScanned := make(map[string]bool, len(scanned))
+	for _, f := range scanned {
+		key, isRecorded := makeKey(f)
 		if isRecorded {
 			isScanned[key] = true
 			r.attachEntry(f, key)
 		}
 	}
-	for index := 0; index < len(r.stores); index++ { //nolint:intrange // findOwner appends to r.stores.
-		for _, key := range slices.Collect(maps.Keys(r.stores[index].values)) {
+	for _, s := range r.stores {
+		for key := range s.values {
 			if isScanned[key] {
 				continue
-			}
-			if err := r.findOwner(ctx, plan.GetParentName(key)); err != nil {
-				return nil, nil, err
 			}
 			isScanned[key] = true
 			f := new(plan.File)

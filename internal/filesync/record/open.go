@@ -54,6 +54,8 @@ type Record struct {
 	stores []*store
 	// trashes also has those of the working copies that were merged into this one.
 	trashes []*Trash
+	// lockCount includes the locks that were released.
+	lockCount int
 
 	mutex sync.Mutex // guards the fields below
 	// owners maps a directory to the store that has the entries in it.
@@ -189,6 +191,9 @@ func (r *Record) lockStore(ctx context.Context, s *store) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	if err == nil {
+		r.lockCount++
+	}
 	return r.handleCreationError(s, s.wrapWriteError(err))
 }
 
@@ -262,18 +267,13 @@ func (r *Record) findOwner(ctx context.Context, directory string) error {
 	if status.Identity == 0 || (!status.IsMountRoot && !hasStore(directory)) {
 		return nil
 	}
-	inner, err := r.findStore(outer.getDescendant(directory))
+	inner, err := r.lockInnerStore(ctx, outer.getDescendant(directory), status.IsMountRoot)
 	r.trashes = append(r.trashes, inner.trash)
 	if err != nil || (!status.IsMountRoot && !inner.exists) {
+		inner.releaseLock()
 		return err
 	}
 	r.stores = append(r.stores, inner)
-	// Nothing can be fetched into a read-only mount, so it needs no record.
-	if inner.exists || unix.Access(directory, unix.W_OK) == nil {
-		if err := r.lockStore(ctx, inner); err != nil {
-			return err
-		}
-	}
 	if err := r.loadStore(inner); err != nil {
 		return err
 	}
@@ -295,6 +295,23 @@ func (r *Record) findOwner(ctx context.Context, directory string) error {
 		return err
 	}
 	return inner.deleteBucket()
+}
+
+// lockInnerStore returns the store at p as the last command on it has left it.
+func (r *Record) lockInnerStore(ctx context.Context, p pairing, isMountRoot bool) (*store, error) {
+	// A command that began before the outer store existed takes its lock before it creates the database.
+	mayBeCreated := !hasDatabase(getStorePath(p.directory, databaseName)) && unix.Access(getStorePath(p.directory, lockName), unix.W_OK) == nil
+	locked, err := r.findStore(p)
+	// Nothing can be fetched into a read-only mount, so it needs no record.
+	if err == nil && (locked.exists || mayBeCreated || (isMountRoot && unix.Access(p.directory, unix.W_OK) == nil)) {
+		err = r.lockStore(ctx, locked)
+	}
+	if err != nil || locked.lock == nil {
+		return locked, err
+	}
+	inner, err := r.findStore(p)
+	inner.lock = locked.lock
+	return inner, err
 }
 
 // IsWorkingCopy reports whether a record existed at or above the Location, or, after AttachEntries, below it.

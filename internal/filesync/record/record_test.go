@@ -161,7 +161,7 @@ func TestTrashKeepsLateWritesBeyondItsRetention(t *testing.T) {
 	require.NoError(t, errors.Join(
 		os.WriteFile(saved, []byte("save"), 0), os.WriteFile(mapped, []byte("MAPPED"), 0), os.Chtimes(mapped, modTime, modTime)))
 
-	r.EmptyExpiredTrash()
+	r.ShrinkTrash(0)
 	require.FileExists(t, recent)
 	require.NoDirExists(t, path.Dir(touched))
 	require.NoFileExists(t, path.Dir(touched)+indexSuffix)
@@ -169,4 +169,27 @@ func TestTrashKeepsLateWritesBeyondItsRetention(t *testing.T) {
 	info, err := os.Stat(path.Dir(saved))
 	require.NoError(t, err)
 	require.Equal(t, fs.FileMode(0o700), info.Mode().Perm())
+}
+
+func TestTrashYieldsItsSpaceExceptForWrittenFiles(t *testing.T) {
+	root, trashPaths := createTree(t, "closed", "open", "saved"), map[string]string{}
+	if _, isKnown := localfs.FindWriter(root + "/open"); !isKnown {
+		t.Skip("the filesystem does not show writers")
+	}
+	r := openRecord(t, makeLocation(root, ""), Create)
+	for _, name := range []string{"/closed", "/open", "/saved"} {
+		state, err := localfs.StatFile(root + name)
+		require.NoError(t, err)
+		trashPaths[name], err = r.GetTrash(root+name).ReservePath(root+name, time.Hour, state)
+		require.NoError(t, errors.Join(err, os.Rename(root+name, trashPaths[name])))
+	}
+	file, err := os.OpenFile(trashPaths["/open"], os.O_WRONLY, 0)
+	require.NoError(t, errors.Join(err, os.WriteFile(trashPaths["/saved"], []byte("later save"), 0)))
+	r.ShrinkTrash(0)
+	require.FileExists(t, trashPaths["/closed"])
+	r.ShrinkTrash(1 << 62)
+	require.NoFileExists(t, trashPaths["/closed"])
+	_, err = file.WriteString("later save")
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.Len(t, r.FindLateWrites(), 2)
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -130,30 +132,48 @@ func (r *Record) FindLateWrites() (writes []LateWrite) {
 	return writes
 }
 
-// EmptyExpiredTrash keeps each file that is modified or open for writing. What it fails to delete only takes space.
-func (r *Record) EmptyExpiredTrash() {
+// ShrinkTrash deletes the expired files, and then the oldest ones while a trash exceeds the free space that neededBytes would leave.
+// It keeps each file that is modified or open for writing. What it fails to delete only takes space.
+func (r *Record) ShrinkTrash(neededBytes int64) {
 	for _, t := range r.trashes {
-		for batch, expiry := range t.listBatches() {
-			if r.options.Mode == ReadOnly || time.Now().Before(expiry) {
+		var filesystem unix.Statfs_t
+		if r.options.Mode == ReadOnly || unix.Statfs(t.root+"/", &filesystem) != nil {
+			continue
+		}
+		spareBytes, batches := max(int64(filesystem.Bavail*uint64(filesystem.Bsize))-neededBytes, 0), t.listBatches()
+		for _, batch := range slices.Backward(slices.Sorted(maps.Keys(batches))) {
+			index, isExpired := readIndex(batch), time.Now().After(batches[batch])
+			for _, states := range index {
+				spareBytes -= states[0].Size
+			}
+			if !isExpired && spareBytes >= 0 {
 				continue
 			}
-			index := readIndex(batch)
-			if removeUnmodified(batch, "", index) {
+			if removeUnmodified(batch, "", index, isExpired) {
 				_ = os.Remove(batch + indexSuffix)
 			}
+			t.mutex.Lock()
+			t.batch = "" // Its directories may be gone.
+			t.mutex.Unlock()
 		}
 	}
 }
 
+// mayHaveWriter gives a writer that the kernel cannot show the time until the expiry.
+func mayHaveWriter(path string, isExpired bool) bool {
+	isFound, isKnown := localfs.FindWriter(path)
+	return isFound || (!isKnown && !isExpired)
+}
+
 // removeUnmodified reports whether it has removed the directory name of batch.
-func removeUnmodified(batch, name string, index map[string][]plan.Local) bool {
+func removeUnmodified(batch, name string, index map[string][]plan.Local, isExpired bool) bool {
 	children, _ := os.ReadDir(batch + name)
 	for _, child := range children {
 		name := name + "/" + child.Name()
 		switch path := batch + name; {
 		case child.IsDir():
-			removeUnmodified(batch, name, index)
-		case isModified(path, index[name], false), child.Type().IsRegular() && localfs.IsOpenForWriting(path):
+			removeUnmodified(batch, name, index, isExpired)
+		case isModified(path, index[name], false), child.Type().IsRegular() && mayHaveWriter(path, isExpired):
 		case isModified(path, index[name], true):
 			_ = os.Chtimes(path, time.Time{}, time.Now()) // A write through a mapping has left the time. FindLateWrites now sees it.
 		default:

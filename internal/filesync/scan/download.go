@@ -12,6 +12,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/filesync/plan"
+	"github.com/picoleta/ostraka/internal/filesync/record"
 	"github.com/picoleta/ostraka/internal/filesync/storedtree"
 )
 
@@ -24,9 +25,9 @@ const DirectoryNameReason = "a stored directory has the same name; fetch it with
 // downloadScanner reads only the local names that the stored tree has, so its cost does not depend on other local files.
 type downloadScanner struct {
 	*Pair
-	skipEntry SkipFunc
-	omitted   map[string]bool
-	files     map[fileKey]*plan.File
+	skipped map[string]string
+	omitted map[string]bool
+	files   map[fileKey]*plan.File
 	// isLocalDirectory has each name that statName has visited.
 	isLocalDirectory map[string]bool
 }
@@ -37,8 +38,8 @@ type fileKey struct {
 }
 
 // FindDownloads returns the stored files with their local state, and the local files that have their names with another type.
-func (p *Pair) FindDownloads(ctx context.Context, skipEntry SkipFunc) (*Result, error) {
-	s := &downloadScanner{Pair: p, skipEntry: skipEntry, omitted: map[string]bool{}, files: map[fileKey]*plan.File{}}
+func (p *Pair) FindDownloads(ctx context.Context) (*Result, error) {
+	s := &downloadScanner{Pair: p, skipped: map[string]string{}, omitted: map[string]bool{}, files: map[fileKey]*plan.File{}}
 	remotePath := p.Prefix + p.StoredName
 	var stored []*plan.File
 	entries := storedtree.ListDirectory(ctx, p.Allocation, remotePath, client.ListOptions{WithAttributes: true})
@@ -50,11 +51,11 @@ func (p *Pair) FindDownloads(ctx context.Context, skipEntry SkipFunc) (*Result, 
 			return nil, err
 		}
 		file := p.NewStoredFile(&entry.FileInfo)
-		if isReservedName(file.Name) {
-			continue
+		if record.IsRecordPath(entry.Path[len(p.Prefix):]) {
+			continue // Another tool has uploaded a working copy.
 		}
 		if reason := s.findSkipReason(file); reason != "" {
-			skipEntry(entry.Path, reason+"; fetch it without -r")
+			s.skipped[entry.Path] = reason + "; fetch it without -r"
 			s.omitted[file.Name] = file.Name != ""
 			continue
 		}
@@ -79,7 +80,7 @@ func (p *Pair) FindDownloads(ctx context.Context, skipEntry SkipFunc) (*Result, 
 		s.skipIfBelowLink(file)
 	}
 	s.skipNamesOfDirectories()
-	return &Result{Files: slices.Collect(maps.Values(s.files)), Omitted: s.omitted}, nil
+	return &Result{Files: slices.Collect(maps.Values(s.files)), Omitted: s.omitted, Skipped: s.skipped}, nil
 }
 
 // skipNamesOfDirectories covers a name that is stored both as a directory and as a file or link, which does not exist locally.
@@ -98,7 +99,7 @@ func (s *downloadScanner) skipNamesOfDirectories() {
 	}
 	for key, file := range s.files {
 		if isDirectory[file.Name] && !file.Type.IsDir() && file.Local == nil {
-			s.skipEntry(file.Stored.Path, DirectoryNameReason)
+			s.skipped[file.Stored.Path] = DirectoryNameReason
 			delete(s.files, key)
 			// Otherwise the file loses its Base, or the directory that this command creates would count as its replacement.
 			s.omitted[file.Name] = s.isLocalDirectory[file.Name]
@@ -111,6 +112,8 @@ func (s *downloadScanner) findSkipReason(file *plan.File) string {
 	switch size := file.Stored.Size; {
 	case file.Type.IsDir() && file.Stored.Path == s.Prefix:
 		return ""
+	case record.IsReservedPath(file.Name):
+		return reservedNameReason
 	case !isValidLocalName(file.Name):
 		// Cleaning such a name instead would let two remote files overwrite each other.
 		return `a component of its name is empty, "." or "..", or has a null byte`
@@ -164,7 +167,7 @@ func (s *downloadScanner) setLocal(name string, info fs.FileInfo) {
 func (s *downloadScanner) skipIfBelowLink(file *plan.File) {
 	for parent := range plan.IterateParents(s.GetStoredPath(file)[len(s.Prefix):]) {
 		if link := s.files[fileKey{parent, fs.ModeSymlink}]; link != nil && link.Local != nil && link.Stored != nil {
-			s.skipEntry(file.Stored.Path, parent+" is stored both as a directory and as a symbolic link")
+			s.skipped[file.Stored.Path] = parent + " is stored both as a directory and as a symbolic link"
 			delete(s.files, fileKey{file.Name, file.Type})
 			s.omitted[file.Name] = true
 			return

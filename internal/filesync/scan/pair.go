@@ -26,14 +26,13 @@ type Result struct {
 	Files []*plan.File
 	// Omitted has the names at and below which the allocation can have files that are not in Files.
 	Omitted map[string]bool
+	// Skipped has the reason for each local or stored path that cannot be transferred.
+	Skipped map[string]string
 	// UnreadableDirectories has the names of the local directories that an upload has skipped.
 	UnreadableDirectories []string
 	// IsDestinationEmpty means that nothing is stored at the destination of an upload.
 	IsDestinationEmpty bool
 }
-
-// SkipFunc reports an entry that cannot be transferred.
-type SkipFunc func(name, reason string)
 
 // IsOmitted reports whether name can be stored although it is not in r.Files.
 func (r *Result) IsOmitted(name string) bool {
@@ -45,16 +44,7 @@ func (r *Result) IsOmitted(name string) bool {
 	return r.Omitted[name] || r.Omitted[""]
 }
 
-// isReservedName reports whether name is at or below the directory of a record, which is never transferred.
-// It ignores case, as the filesystem may.
-func isReservedName(name string) bool {
-	for component := range strings.SplitSeq(name, "/") {
-		if strings.EqualFold(component, record.DirectoryName) {
-			return true
-		}
-	}
-	return false
-}
+const reservedNameReason = "the name " + record.DirectoryName + " is reserved for the record of a working copy"
 
 // isValidLocalName differs from fs.ValidPath in that it allows bytes that are not UTF-8, as a Linux file name does.
 func isValidLocalName(name string) bool {

@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/filesync/plan"
+	"github.com/picoleta/ostraka/internal/filesync/record"
 	"github.com/picoleta/ostraka/internal/filesync/storedtree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 )
@@ -22,9 +24,8 @@ import (
 // uploadScanner lists each stored directory by itself, so its cost does not depend on directories that exist only remotely.
 type uploadScanner struct {
 	*Pair
-	ctx       context.Context
-	workers   *errgroup.Group
-	skipEntry SkipFunc
+	ctx     context.Context
+	workers *errgroup.Group
 	// listsAll also lists the directories that exist only in the allocation.
 	listsAll bool
 
@@ -37,12 +38,12 @@ type storedDirectory map[string]*client.Entry
 
 // FindUploads returns the local files with their stored state, and the stored files that a type change,
 // or with withDeletions a deletion, can concern.
-func (p *Pair) FindUploads(ctx context.Context, withDeletions bool, skipEntry SkipFunc) (*Result, error) {
+func (p *Pair) FindUploads(ctx context.Context, withDeletions bool) (*Result, error) {
 	info, err := os.Stat(p.Directory)
 	if err != nil {
 		return nil, err
 	}
-	s := &uploadScanner{Pair: p, skipEntry: skipEntry, listsAll: withDeletions, result: Result{Omitted: map[string]bool{}}}
+	s := &uploadScanner{Pair: p, listsAll: withDeletions, result: Result{Omitted: map[string]bool{}, Skipped: map[string]string{}}}
 	s.workers, s.ctx = errgroup.WithContext(ctx)
 	s.workers.SetLimit(storedtree.ParallelListCount)
 	s.workers.Go(func() error {
@@ -81,7 +82,7 @@ func (s *uploadScanner) scanEntry() error {
 func (s *uploadScanner) scanDirectory(directory *plan.File, mayBeStored bool) error {
 	children, err := os.ReadDir(s.GetLocalPath(directory.Name))
 	if err != nil {
-		s.skipEntry(s.GetLocalPath(directory.Name), err.Error())
+		s.skipEntry(directory.Name, err)
 		s.omitName(directory.Name)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -142,7 +143,13 @@ func (s *uploadScanner) scanSubdirectory(directory *plan.File, siblings storedDi
 
 // statChild returns nil for an entry that is not uploaded.
 func (s *uploadScanner) statChild(name string, child fs.DirEntry) *plan.File {
-	if localfs.IsTemporaryName(child.Name()) || isReservedName(child.Name()) {
+	if localfs.IsTemporaryName(child.Name()) {
+		return nil
+	}
+	if record.IsReservedPath(child.Name()) {
+		if !child.IsDir() || record.HasUserFiles(s.GetLocalPath(name)) {
+			s.skipEntry(name, errors.New(reservedNameReason))
+		}
 		return nil
 	}
 	info, err := child.Info()
@@ -150,7 +157,7 @@ func (s *uploadScanner) statChild(name string, child fs.DirEntry) *plan.File {
 		err = checkFileType(s.GetLocalPath(name), info.Mode())
 	}
 	if err != nil {
-		s.skipEntry(s.GetLocalPath(name), err.Error())
+		s.skipEntry(name, err)
 		return nil
 	}
 	return &plan.File{Name: name, Type: info.Mode().Type(), Local: localfs.NewLocal(info)}
@@ -195,6 +202,12 @@ func (s *uploadScanner) addFile(file *plan.File) {
 	s.result.Files = append(s.result.Files, file)
 }
 
+func (s *uploadScanner) skipEntry(name string, cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.result.Skipped[s.GetLocalPath(name)] = cause.Error()
+}
+
 func (s *uploadScanner) omitName(name string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -207,7 +220,7 @@ func (s *uploadScanner) addRemainingEntries(stored storedDirectory, isUsable map
 		file := s.NewStoredFile(&entry.FileInfo)
 		isNameUsable, isNameLocal := isUsable[file.Name]
 		switch {
-		case isNameLocal && !isNameUsable, isReservedName(file.Name):
+		case isNameLocal && !isNameUsable, record.IsReservedPath(file.Name):
 		case !entry.IsPrefix:
 			s.addFile(file)
 		case isNameLocal || s.listsAll:
@@ -227,7 +240,7 @@ func (s *uploadScanner) addStoredTree(prefix string) error {
 			return err
 		}
 		// A path such as "a//b" is never a file of a working copy.
-		if name := strings.TrimSuffix(strings.TrimPrefix(entry.Path, s.Prefix), "/"); isValidLocalName(name) && !isReservedName(name) {
+		if name := strings.TrimSuffix(strings.TrimPrefix(entry.Path, s.Prefix), "/"); isValidLocalName(name) && !record.IsReservedPath(name) {
 			s.addFile(s.NewStoredFile(&entry.FileInfo))
 		}
 	}
