@@ -44,10 +44,11 @@ func (k keyBuilder) makeRequestKey(id cluster.UniqueID) []byte {
 }
 
 // endsRequest reports whether a repetition must get status too. After other failures it is evaluated again.
-func (o *Operation) endsRequest(status Status) bool {
+func (a *applier) endsRequest(o *Operation, status Status) bool {
 	if status == StatusConflict {
-		// A repetition has a later base version, except for a completion. IsUnattended does not apply to it.
-		return !o.IsUnattended && o.Changes[0].Kind != ChangeCompleteUpload
+		// A repetition has a later base version, except for a completion. It is free of a check that only IsUnattended has added.
+		isCheckAdded := o.IsUnattended && (a.state.Settings.LastWriterWins || len(o.Conditions) > 0)
+		return !isCheckAdded && o.Changes[0].Kind != ChangeCompleteUpload
 	}
 	return status == StatusOK || status == StatusCanceled
 }
@@ -69,7 +70,7 @@ func (a *applier) applyRequest(index int, operation *Operation) (firstIndex int)
 		}
 	}
 	a.applyOperation(index, operation, false)
-	if operation.endsRequest(result.Status) {
+	if a.endsRequest(operation, result.Status) {
 		record := requestRecord{version: a.version, index: uint32(index), attempt: operation.Request.Attempt}
 		a.setValue(key, codec.Append(make([]byte, 0, 8), &record))
 	}

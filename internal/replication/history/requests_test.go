@@ -53,14 +53,14 @@ func TestRepetitionGetsTheFirstResultAlsoAfterAPrune(t *testing.T) {
 }
 
 func TestRepetitionKeepsAConflictUnlessOnlyItsAttemptWasChecked(t *testing.T) {
-	for _, isUnattended := range []bool{false, true} {
+	for _, c := range []struct{ isUnattended, lastWriterWins bool }{{false, false}, {true, false}, {true, true}} {
 		r := newTestReplica(t)
-		r.commitChanges(makeSettings(SettingsUpdate{LastWriterWins: &isUnattended}))
+		r.commitChanges(makeSettings(SettingsUpdate{LastWriterWins: &c.lastWriterWins}))
 		first := r.newAttempt(1, 1, makePut("a", "draft"))
-		first.IsUnattended = isUnattended
+		first.IsUnattended = c.isUnattended
 		r.commitChanges(makePut("a", "edit"))
 		require.Equal(t, StatusConflict, r.commitOperation(first).Status)
-		require.Equal(t, isUnattended, r.commitOperation(r.newAttempt(1, 2, makePut("a", "draft"))).Status == StatusOK)
+		require.Equal(t, c.lastWriterWins, r.commitOperation(r.newAttempt(1, 2, makePut("a", "draft"))).Status == StatusOK)
 	}
 }
 
