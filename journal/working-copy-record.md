@@ -1,5 +1,7 @@
 # The working copy contains its record
 
+[An independent test](independent-test-working-copies.md) later changed the rules for restored subdirectories, the trash and open files.
+
 ## The problem
 
 The record of a working copy lay in each account's home directory, and a command went on if it could not write it.
