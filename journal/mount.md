@@ -55,3 +55,23 @@ It is worth building if thousands of mounts hold locks for hours: 30,000 locks w
 
 What failed: two mounts that create one database each had an unpublished file with its own ID. The first lock now publishes the name, and the loser adopts the winner's file.
 SQLite then refused to write, because the inode number had changed. So the loser shows its first number until it closes the file.
+
+## Measurements
+
+The mount is not tuned, and these figures are no comparison with another system. They are from a local cluster of 10 nodes with fsync and TLS, on 32 cores that other jobs kept at a load average of 240 to 370.
+One mount wrote and another read, and every byte was checked. Small files have 4 KiB.
+
+| Job | Three runs | One earlier run, at a load of about 100 |
+|---|---|---|
+| Durable saves/s, 1 thread | 207; 200; 177 | 402 |
+| 16 threads | 1,228; 1,283; 974 | 2,174 |
+| 16 threads, by rename | 632; 322; 522 | 1,260 |
+| Cold opens/s | 1,248; 1,022; 1,350 | 2,313 |
+| Cold `ls -l` of 10,000 files, ms | 270; 225; 202 | 133 |
+| 8 MiB frames written/s | 11; 17; 21 | 23 |
+| Played/s | 44; 41; 50 | 109 |
+| One stream written, MiB/s | 404; 222; 412 | 339 |
+| Read | 581; 388; 546 | 1,087 |
+| Random 64 KiB reads/s | 323; 196; 346 | 662 |
+
+Costs that are known from the code, and not yet profiled: a staged segment gets a SHA-256 that no save uses, each fetched block is copied twice and written to the disk cache, and the kernel reads ahead only 128 KiB.
