@@ -40,6 +40,12 @@ The whole rule passed 500,000 schedules with 30 million checks. 96% of those had
 So do six acceptances among seven replies. Dropping the slack for members that are the batch's witnesses would be exact, but needs all four of the others to answer.
 Only the deciding coordinator knows in every case. After a stall it now tells each member when it decided, in that member's own clock.
 
+**A bug that only the simulator found**, in 3 of 7,500 schedules: a state transfer drops a member's tail by the same function as a rollback, so the log denied replies that had decided a batch.
+That gave false conflicts. Such a member now begins a new log.
+
+**A failed attempt.** Two undetected old disks can still cause a false conflict. Counting each member that has restarted since the write began as silent removed both cases that the simulator had found.
+But it hid a conflict in 8 of the first 1,100 schedules, and was undone.
+
 **Missing evidence.** If every holder has restarted since the write began, a conflict would be false for most overwrites, and a success could lose one.
 The write goes ahead with the version that is proven, and the members report what would be a conflict as unavailable. New files and conditional writes still succeed.
 Thinning old entries was rejected for the same reason: it would hide conflicts in proportion to the delay.

@@ -34,7 +34,7 @@ var _ = registerMutants([]mutant{
 	{"term-ignores-the-age", simulatorTest, []edit{{termBaseFile, "e.decisions.FindEntry(startedAt)", "e.decisions.FindEntry(never)"}}},
 	{"base-trusts-a-short-log", lostEvidenceTest, []edit{{baseRuleFile, "if isExact {", "if _ = isExact; true {"}}},
 	{"log-keeps-undone-versions", "TestBaseVersionOfUndoneBatchHidesNoConflict", []edit{
-		{tailFile, "r.replies.retractVersions(version - 1)", ""},
+		{tailFile, "r.replies.retractVersions(batch.Version - 1)", ""},
 	}},
 	{"base-ignores-hashes", "TestKeptBatchDoesNotInheritTheRepliesToAnUndoneOne", []edit{
 		{baseRuleFile, "if slices.Contains(h.hashes, hash) {", "if _ = hash; true {"},
@@ -52,6 +52,9 @@ var _ = registerMutants([]mutant{
 		{acknowledgementsFile, "max(r.header.Certificate.Version, committed)", "0"},
 	}},
 	{"fast-path-above-its-limit", "TestFastPathEndsAtItsLimit", []edit{{chainFile, "!entry.batch.NeedsCertificate && ", ""}}},
+	{"log-survives-a-state-transfer", "internal/replication/replica.TestDroppedTailLeavesNoEvidence", []edit{
+		{tailFile, "r.replies.clearLog()", ""},
+	}},
 	{"uncertain-base-is-a-conflict", lostEvidenceTest, []edit{{baseRuleFile, "IsUncertain: provenVersion < bound, ", ""}}},
 
 	// Reads and times.

@@ -155,6 +155,10 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 		}
 		fragments = encodeInlineBlobs(fragments, s, c.env.IDs)
 		batch.Operations[i] = s.Operation
+		if base := &batch.Operations[i].BaseVersion; *base != history.NoBaseVersion {
+			// A base version from a read exceeds the head only if the ballot is lost.
+			*base = min(*base, t.head.Version)
+		}
 	}
 	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now)
 	for _, s := range writes {

@@ -67,7 +67,7 @@ func (r *Replica) InstallVotingState(state *wire.VotingState, fragments map[clus
 	}
 	previousBlobs := r.listUncommittedBlobs()
 	t := r.beginTransaction()
-	r.undoTail(t, committed.Version+1)
+	r.dropTail(t)
 	r.header.undone = slices.DeleteFunc(slices.Clone(state.Undone), func(u wire.UndoneBatch) bool {
 		return u.Head.Version <= committed.Version
 	})

@@ -54,7 +54,7 @@ func (r *Replica) changeSlot(slot cluster.Slot) {
 	}
 	t, wasInstalling := r.beginTransaction(), r.header.Installing
 	r.setEarlierSlots(t, (LoadEarlierSlots(r.store, r.allocation)|1<<r.header.Slot)&^(1<<slot))
-	r.undoTail(t, r.GetCommitted().Version+1)
+	r.dropTail(t)
 	// The records of missing fragments are incomplete until FinishStateTransfer, also after a crash.
 	r.header = Header{Slot: slot, Promised: r.header.Promised, State: r.header.State, Installing: true}
 	r.isTruncated = false

@@ -122,7 +122,7 @@ func (r *Replica) BeginStateTransfer(state history.State) bool {
 
 func (r *Replica) beginInstallation(state history.State) {
 	t := r.beginTransaction()
-	r.undoTail(t, r.GetCommitted().Version+1)
+	r.dropTail(t)
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
 	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
 	// The records of missing blobs stay until FinishStateTransfer, because only they know the damaged fragments.

@@ -78,6 +78,7 @@ func (r *Replica) mergeBatch(t *transaction, batch *history.SealedBatch) *tailEn
 			return entry
 		}
 		r.undoTail(t, batch.Version)
+		r.replies.retractVersions(batch.Version - 1)
 	}
 	entry := r.evaluateBatch(batch)
 	t.mutations = append(t.mutations, entry.effects.Record)
@@ -107,7 +108,12 @@ func (r *Replica) undoTail(t *transaction, version uint64) {
 	}
 	r.tail = slices.Delete(r.tail, keptCount, len(r.tail))
 	r.header.Certificate.Version = min(r.header.Certificate.Version, version-1)
-	r.replies.retractVersions(version - 1)
+}
+
+// dropTail removes all tentative batches, although they may be decided. The reply log then no longer describes the history.
+func (r *Replica) dropTail(t *transaction) {
+	r.undoTail(t, r.GetCommitted().Version+1)
+	r.replies.clearLog()
 }
 
 // commitTail commits the tail up to head if head is in it, and reports whether it did.

@@ -97,11 +97,16 @@ func (m *allocationModel) checkBaseAge(o *operation, copied *history.Operation, 
 	if o == nil || copied.BaseVersion == 0 || copied.BaseVersion >= batch.Version {
 		return
 	}
+	base := m.findAncestor(batch.GetHead(), copied.BaseVersion)
+	if base.Version < uint64(len(m.versions)) && m.versions[base.Version].state.Head != base {
+		// A read has found the base version in the decided history, of which batch can never be a part.
+		return
+	}
 	tolerance := (m.sim.clock.GetElapsed()-o.startTime)/500 + time.Millisecond
 	if index := slices.IndexFunc(m.delays, func(request delayedRequest) bool { return request.endedAt >= o.startTime }); index >= 0 {
 		tolerance += 2 * m.delays[index].delay
 	}
-	if delay := m.sendTimes[m.findAncestor(batch.GetHead(), copied.BaseVersion).Hash] - o.startTime; delay > tolerance {
+	if delay := m.sendTimes[base.Hash] - o.startTime; delay > tolerance {
 		m.sim.failf("lost update: operation %v has base version %d, which was sent %v after it began; the tolerance is %v",
 			copied.ID, copied.BaseVersion, delay, tolerance)
 	}
@@ -187,12 +192,16 @@ func (m *allocationModel) findBallot(batch *history.SealedBatch, version uint64)
 }
 
 // checkBaseVersion requires that an evaluated operation cannot conflict with a version that was declared before it began.
-// Two undetected old disks may cause such a conflict, which refuses a write and loses none.
 func (m *allocationModel) checkBaseVersion(o *operation, decided *history.Operation) {
-	if decided.BaseVersion < o.declaredAtStart && !decided.IsBaseUncertain && (m.group.amnesiacs&m.group.lossSlots).Count() < 2 {
+	if decided.BaseVersion < o.declaredAtStart && !decided.IsBaseUncertain && !m.mayHaveFalseConflict() {
 		m.sim.failf("false conflict: operation %v has base version %d, but began after version %d was declared decided",
 			o.submission.Operation.ID, decided.BaseVersion, o.declaredAtStart)
 	}
+}
+
+// mayHaveFalseConflict reports whether there are two undetected old disks. Such a conflict refuses a write, and loses none.
+func (m *allocationModel) mayHaveFalseConflict() bool {
+	return (m.group.amnesiacs & m.group.lossSlots).Count() >= 2
 }
 
 // checkCompletion requires that an applied completion replaces no write that followed the creation of its upload.

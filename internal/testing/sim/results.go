@@ -90,7 +90,7 @@ func (m *allocationModel) checkConflict(o *operation, baseVersion uint64) {
 		return other.writtenPaths&o.writtenPaths != 0 && other.result.Version > baseVersion &&
 			(other.acknowledgedAt == 0 || other.acknowledgedAt > startedAt)
 	}
-	if !slices.ContainsFunc(m.applied, overlaps) {
+	if !slices.ContainsFunc(m.applied, overlaps) && !m.mayHaveFalseConflict() {
 		m.sim.failf("operation %v with base version %d conflicts, but overlaps no write of its paths", o.submission.Operation.ID, baseVersion)
 	}
 }
