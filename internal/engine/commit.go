@@ -21,9 +21,9 @@ type Mutation struct {
 	Operation history.Operation
 	// payloads has the content of each inline blob, in the order of the changes.
 	payloads [][]byte
-	// blobs belong to Base.allocation.
-	blobs []*transfer.StagedBlob
-	Base  BaseVersion
+	// bodies belong to Base.allocation.
+	bodies []*transfer.StagedBody
+	Base   BaseVersion
 	// allocation is the target of the latest commit attempt.
 	allocation cluster.AllocationID
 }
@@ -32,8 +32,8 @@ type Mutation struct {
 func (m *Mutation) AddContent(change history.Change, body *PreparedBody) {
 	change.Content, change.Attributes = body.Content, body.Attributes
 	m.AddChange(change)
-	if body.blobs != nil {
-		m.blobs = append(m.blobs, body.blobs...)
+	if body.staged != nil {
+		m.bodies = append(m.bodies, body.staged...)
 	} else if body.Content.IsInline() {
 		m.payloads = append(m.payloads, body.payload)
 	}
@@ -61,10 +61,10 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 		result, err = c.commitToName(ctx, m)
 	}
 	if err != nil {
-		c.abortBlobs(m.blobs, err)
+		c.abortBlobs(m.bodies, err)
 		return history.Result{}, err
 	}
-	c.forgetBlobs(m.blobs)
+	c.forgetBlobs(m.bodies)
 	return result, nil
 }
 
@@ -121,27 +121,29 @@ func (m *Mutation) makeWrite() router.Write {
 	return router.Write{Allocation: m.allocation, Submission: submission, FinalChanges: &m.Operation.Changes}
 }
 
-func (h *Handle) forgetBlobs(blobs []*transfer.StagedBlob) {
-	for _, blob := range blobs {
-		h.engine.stager.ForgetBlob(blob.Allocation, blob.ID)
+func (h *Handle) forgetBlobs(bodies []*transfer.StagedBody) {
+	for _, body := range bodies {
+		body.ForgetBlobs(h.engine.stager)
 	}
 }
 
 // Abort frees the staged content of a mutation that will not be committed because of cause, which may be nil.
-func (h *Handle) Abort(m *Mutation, cause error) { h.abortBlobs(m.blobs, cause) }
+func (h *Handle) Abort(m *Mutation, cause error) { h.abortBlobs(m.bodies, cause) }
 
 // abortBlobs frees the blobs of a write that failed with cause, in the background.
 // It is only an optimization: nodes expire abandoned blobs themselves.
-func (h *Handle) abortBlobs(blobs []*transfer.StagedBlob, cause error) {
-	h.forgetBlobs(blobs)
+func (h *Handle) abortBlobs(bodies []*transfer.StagedBody, cause error) {
+	h.forgetBlobs(bodies)
 	// After an unknown outcome the write may still commit. After the other causes an abort would fail too.
-	if len(blobs) == 0 || errors.Is(cause, wire.ErrOutcomeUnknown) || errors.Is(cause, wire.ErrUnavailable) ||
+	if len(bodies) == 0 || errors.Is(cause, wire.ErrOutcomeUnknown) || errors.Is(cause, wire.ErrUnavailable) ||
 		errors.Is(cause, wire.ErrPermission) || errors.Is(cause, ErrAllocationNotFound) {
 		return
 	}
-	id, abort := blobs[0].Allocation, new(Mutation)
-	for _, blob := range blobs[:min(len(blobs), history.MaxChanges)] {
-		abort.AddChange(history.Change{Kind: history.ChangeAbortBlob, Blob: blob.ID})
+	id, abort := bodies[0].Allocation, new(Mutation)
+	for _, body := range bodies {
+		for _, blob := range body.Blobs[:min(len(body.Blobs), history.MaxChanges-len(abort.Operation.Changes))] {
+			abort.AddChange(history.Change{Kind: history.ChangeAbortBlob, Blob: blob.ID})
+		}
 	}
 	if abort.Operation.Validate() != nil {
 		return

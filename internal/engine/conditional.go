@@ -40,7 +40,7 @@ func JoinStagedBodies(bodies []*PreparedBody) (joined PreparedBody) {
 	for _, body := range bodies {
 		joined.Content.Size += body.Content.Size
 		joined.Content.Staged = append(joined.Content.Staged, body.Content.Staged...)
-		joined.blobs = append(joined.blobs, body.blobs...)
+		joined.staged = append(joined.staged, body.staged...)
 		digest.Write(body.Content.ETag.MD5[:])
 	}
 	joined.Content.ETag = history.ETag{MD5: [md5.Size]byte(digest.Sum(nil)), PartCount: 1}
@@ -74,6 +74,6 @@ func (c Call) CommitConditional(ctx context.Context, id cluster.AllocationID, m 
 	if result.Status != history.StatusOK {
 		return result, convertResult(&m.Operation, &result)
 	}
-	c.forgetBlobs(m.blobs)
+	c.forgetBlobs(m.bodies)
 	return result, nil
 }

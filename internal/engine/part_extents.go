@@ -4,18 +4,21 @@ import (
 	"context"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 const (
-	// reservedExtentsPerPart of an upload's history.MaxExtents stay free for each part number that is unused. Uploaded data needs one.
+	// reservedExtentsPerPart of an upload's history.MaxExtents stay free for each part number that is unused.
 	reservedExtentsPerPart = 3
 	// maxRewrittenPartSize is S3's limit on a part. A larger copy never moves data.
 	maxRewrittenPartSize = 5 << 30
+	maxBlobSize          = staging.MaxBlobStripes * erasure.StripeSize
 )
 
 // ShouldRewritePart reports whether a ChangeCopyPart would use extents that the upload's further parts may need.
-// The caller then stores the range as one new extent. Concurrent copies can overdraw the reserve, which is thrice what those parts need.
+// The caller then stores the range as new blobs. Concurrent copies can overdraw the reserve, which is thrice what small parts need.
 func (c Call) ShouldRewritePart(ctx context.Context, partCopy *history.Change) (bool, error) {
 	query := history.Query{Kind: history.QueryFile, Path: partCopy.Source, HasRange: true, Offset: partCopy.Offset, Length: partCopy.Length}
 	if partCopy.Length == history.ToEnd {
@@ -27,7 +30,12 @@ func (c Call) ShouldRewritePart(ctx context.Context, partCopy *history.Change) (
 	}
 	// The commit reports an absent source, or its failed condition.
 	source := answer.File
-	if source == nil || len(source.Extents) <= reservedExtentsPerPart || min(query.Length, source.Size-query.Offset) > maxRewrittenPartSize {
+	if source == nil {
+		return false, nil
+	}
+	// A range of an uploaded file has at most two extents beyond its whole blobs.
+	length := min(query.Length, source.Size-query.Offset)
+	if len(source.Extents) <= max(reservedExtentsPerPart, int(length/maxBlobSize)+2) || length > maxRewrittenPartSize {
 		return false, nil
 	}
 	_, parts, err := c.readParts(ctx, partCopy.Path, partCopy.Upload)
@@ -35,11 +43,19 @@ func (c Call) ShouldRewritePart(ctx context.Context, partCopy *history.Change) (
 		return false, err
 	}
 	parts[partCopy.PartNumber] = *source
-	extentCount := reservedExtentsPerPart * (history.MaxParts - len(parts))
+	extentCount, remainingBytes := 0, int64(history.MaxFileSize)
 	for number := range parts {
-		extentCount += len(parts[number].Extents)
+		for _, extent := range parts[number].Extents {
+			extentCount, remainingBytes = extentCount+1, remainingBytes-extent.Length
+		}
 	}
-	return extentCount > history.MaxExtents, nil
+	return extentCount+countReservedExtents(history.MaxParts-len(parts), remainingBytes) > history.MaxExtents, nil
+}
+
+// countReservedExtents returns what partCount further parts with up to byteCount bytes in all may need.
+func countReservedExtents(partCount int, byteCount int64) int {
+	byteCount = min(byteCount, int64(partCount)*maxRewrittenPartSize)
+	return max(reservedExtentsPerPart*partCount, partCount+int(byteCount/maxBlobSize))
 }
 
 // readParts returns an upload, and its parts by number.

@@ -38,7 +38,7 @@ type PreparedBody struct {
 	payload    []byte
 	// ownsPayload is false if the caller may modify payload after the write.
 	ownsPayload bool
-	blobs       []*transfer.StagedBlob
+	staged      []*transfer.StagedBody
 }
 
 // ShouldSendInline reports whether content of size travels with its batch. Otherwise it is staged first.
@@ -101,17 +101,17 @@ func (c Call) PrepareBody(
 }
 
 func (c Call) stageStream(ctx context.Context, id cluster.AllocationID, stream Stream, getAttributes AttributeFunc) (PreparedBody, error) {
-	blob := &transfer.StagedBlob{Blob: history.Blob{ID: c.engine.env.IDs.NewBlobID()}, Allocation: id}
-	etag, err := blob.Upload(ctx, transfer.UploadRequest{
+	staged := &transfer.StagedBody{Allocation: id}
+	etag, err := staged.Upload(ctx, transfer.UploadRequest{
 		Stager: c.engine.stager, Deadline: c.deadline,
 		Body: stream.Reader, ComputeMD5: stream.ComputeMD5,
 	})
-	content := history.Content{Size: blob.Size, ETag: etag, Digest: blob.Digest, Staged: []history.Blob{blob.Blob}}
-	body := PreparedBody{blobs: []*transfer.StagedBlob{blob}, Content: content}
+	content := history.Content{Size: staged.Size, ETag: etag, Digest: staged.Digest, Staged: staged.Blobs}
+	body := PreparedBody{staged: []*transfer.StagedBody{staged}, Content: content}
 	if err == nil {
 		body.Attributes, err = getAttributes(body.Content)
 	}
-	if err != nil && blob.Size > 0 {
+	if err != nil && staged.Size > 0 {
 		c.AbortBody(&body, err)
 	}
 	return body, err
@@ -126,7 +126,7 @@ func (b *PreparedBody) TrimBuffer() {
 
 // AbortBody is Abort for a body that belongs to no mutation.
 func (h *Handle) AbortBody(body *PreparedBody, cause error) {
-	h.abortBlobs(body.blobs, cause)
+	h.abortBlobs(body.staged, cause)
 }
 
 // CommitPut is Commit for a mutation whose only change is a put of body. The result has the size and the ETag of body.

@@ -26,11 +26,12 @@ const (
 // Stripe sends the fragments of one stripe until a write quorum of one epoch has synced them.
 // Each has its own queue of events, so that the transport copies the fragments of several stripes in parallel.
 type Stripe struct {
-	Index  uint32
-	size   int
-	blob   cluster.UniqueID
-	stager *Stager
-	upload *Upload
+	Blob cluster.UniqueID
+	// Index and endOffset are relative to Blob.
+	Index     uint32
+	endOffset int64
+	stager    *Stager
+	upload    *Upload
 	// hasEnded belongs to the events of upload, and the fields below it to those of the stripe.
 	hasEnded bool
 
@@ -130,7 +131,7 @@ func (s *Stripe) findDueSlots(r *stripeRound) cluster.SlotSet {
 func (s *Stripe) sendFragment(r *stripeRound, slot cluster.Slot) {
 	env, node := s.stager.env, r.group.Members[slot].Node
 	load, reply := s.stager.getNodeLoad(node), new(wire.StatusReply)
-	address := wire.FragmentAddress{Blob: s.blob, Stripe: s.Index, Slot: slot}
+	address := wire.FragmentAddress{Blob: s.Blob, Stripe: s.Index, Slot: slot}
 	request := &wire.Stage{Allocation: s.upload.allocation, Epoch: r.group.Epoch, Address: address, Fragment: s.fragments[slot]}
 	r.pending.Add(slot)
 	load.callCount.Add(1)
@@ -156,7 +157,7 @@ func (s *Stripe) recordReply(r *stripeRound, slot cluster.Slot, err error) {
 	}
 	missed := cluster.AllSlots &^ (r.acknowledged | r.pending)
 	if missed != 0 && r.acknowledged.Count() >= cluster.WriteQuorum {
-		s.stager.ReportMissedStripe(s.upload.allocation, s.blob, s.Index, missed)
+		s.stager.ReportMissedStripe(s.upload.allocation, s.Blob, s.Index, missed)
 	}
 	if r == s.round && r.acknowledged.Count() == cluster.WriteQuorum {
 		s.upload.deadline.RecordWriteQuorum()

@@ -17,10 +17,12 @@ func TestMembersLearnOfAnIncompleteStripeAtOnce(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
 	client := c.NewClient(c.CreateAllocation())
 	c.KillNodes(1, 2, 3)
-	blob, content := client.Environment.IDs.NewBlobID(), make([]byte, erasure.StripeSize)
-	upload := NewStager(client.Environment).StartUpload(client.Allocation, blob, new(deadline.Deadline))
+	var blob cluster.UniqueID
+	content := make([]byte, erasure.StripeSize)
+	upload := NewStager(client.Environment).StartUpload(client.Allocation, MaxBlobStripes, new(deadline.Deadline))
 	upload.AddStripe(len(content), func(stripe *Stripe, err error) {
 		require.NoError(t, err)
+		blob = stripe.Blob
 		stripe.Send(new(erasure.Encode(blob, 0, content)), func() {})
 	})
 	c.Clock.Advance(20 * time.Millisecond)

@@ -8,7 +8,12 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// Upload is the window of one blob's stripes. Its caller alternates between AddStripe
+// MaxBlobStripes bounds a blob to 288 MiB. A blob is the unit of release, so a file that shares one byte retains at most that much.
+// history.MaxFileSize then takes 18,205 of history.MaxExtents, which leaves 3 for each part.
+const MaxBlobStripes = 192
+
+// Upload is the window of one body's stripes, which it divides into blobs.
+// Its caller alternates between AddStripe
 // and the callback of that call, and ends with Finish. Cancel may be called at any time.
 //
 // Callbacks must not block, and may run before the call returns.
@@ -18,9 +23,10 @@ type Upload struct {
 	deadline   *deadline.Deadline
 	events     taskqueue.Serial
 
-	// staged is the prefix of the blob in which each stripe has had its quorum.
-	staged history.Blob
-	// window has the admitted stripes that follow staged, oldest first.
+	// blobs has the admitted stripes. Each blob but the last has stripesPerBlob.
+	blobs          []history.Blob
+	stripesPerBlob uint32
+	// window has the admitted stripes from the oldest that has not ended.
 	window []*Stripe
 	// resume, unless nil, continues the caller once window has at most resumeLength stripes.
 	resume       func()
@@ -29,14 +35,16 @@ type Upload struct {
 	err error
 }
 
-// StartUpload begins a new blob. It is renewed, and its stripes are brought to all members, until ForgetBlob.
-func (s *Stager) StartUpload(allocation cluster.AllocationID, blob cluster.UniqueID, callDeadline *deadline.Deadline) *Upload {
-	s.TrackBlob(allocation, history.Blob{ID: blob})
+// StartUpload begins a body. Each of its blobs is renewed, and its stripes are brought to all members, until ForgetBlob.
+func (s *Stager) StartUpload(allocation cluster.AllocationID, stripesPerBlob uint32, callDeadline *deadline.Deadline) *Upload {
 	s.uploadCount.Add(1)
-	return &Upload{stager: s, allocation: allocation, deadline: callDeadline, staged: history.Blob{ID: blob}}
+	return &Upload{stager: s, allocation: allocation, deadline: callDeadline, stripesPerBlob: stripesPerBlob}
 }
 
-// AddStripe appends size bytes to the blob. Only the last stripe may be shorter than a full one.
+// GetBlobs returns the blobs that the upload has begun, also after a failure. Finish must have called its callback.
+func (u *Upload) GetBlobs() []history.Blob { return u.blobs }
+
+// AddStripe appends size bytes to the body. Only the last stripe may be shorter than a full one.
 // Once the window has capacity, admit receives the stripe, which the caller must send, or the upload's error.
 func (u *Upload) AddStripe(size int, admit func(*Stripe, error)) {
 	u.awaitWindow(u.stager.getWindow()-1, func() {
@@ -44,9 +52,14 @@ func (u *Upload) AddStripe(size int, admit func(*Stripe, error)) {
 			admit(nil, u.err)
 			return
 		}
-		stripe := &Stripe{
-			Index: erasure.CountStripes(u.staged.Size) + uint32(len(u.window)), size: size, blob: u.staged.ID, upload: u, stager: u.stager,
+		if len(u.blobs) == 0 || erasure.CountStripes(u.blobs[len(u.blobs)-1].Size) == u.stripesPerBlob {
+			u.blobs = append(u.blobs, history.Blob{ID: u.stager.env.IDs.NewBlobID()})
+			u.stager.TrackBlob(u.allocation, u.blobs[len(u.blobs)-1])
 		}
+		blob := &u.blobs[len(u.blobs)-1]
+		stripe := &Stripe{Blob: blob.ID, Index: erasure.CountStripes(blob.Size), upload: u, stager: u.stager}
+		blob.Size += int64(size)
+		stripe.endOffset = blob.Size
 		u.window = append(u.window, stripe)
 		admit(stripe, nil)
 	})
@@ -87,8 +100,7 @@ func (u *Upload) awaitWindow(maxLength int, resume func()) {
 func (u *Upload) advanceWindow() {
 	for ; len(u.window) > 0 && u.window[0].hasEnded; u.window = u.window[1:] {
 		if u.err == nil {
-			u.staged.Size += int64(u.window[0].size)
-			u.stager.TrackBlob(u.allocation, u.staged)
+			u.stager.TrackBlob(u.allocation, history.Blob{ID: u.window[0].Blob, Size: u.window[0].endOffset})
 		}
 	}
 	if resume := u.resume; resume != nil && len(u.window) <= u.resumeLength {

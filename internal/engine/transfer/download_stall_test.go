@@ -22,7 +22,7 @@ func TestStalledDownloadDropsItsReadAheadAndKeepsItsBytes(t *testing.T) {
 			g.modifyNodes(lostCount, func(n *fakeNode) { clear(n.fragments) })
 			const split = erasure.StripeSize + 5
 			download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{
-				{Blob: blob.Blob, Length: split}, {Blob: blob.Blob, Offset: split, Length: blob.Size - split},
+				{Blob: blob.Blobs[0], Length: split}, {Blob: blob.Blobs[0], Offset: split, Length: blob.Size - split},
 			}, false)
 			defer download.Close()
 			for offset, readCount := 0, 0; offset < len(content); readCount++ {

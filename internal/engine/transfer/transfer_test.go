@@ -168,12 +168,12 @@ func makeContent(size int) []byte {
 	return content
 }
 
-func (g *fakeGroup) uploadContent(content []byte) (*StagedBlob, error) {
+func (g *fakeGroup) uploadContent(content []byte) (*StagedBody, error) {
 	return g.uploadBody(g.t.Context(), bytes.NewReader(content))
 }
 
-func (g *fakeGroup) uploadBody(ctx context.Context, body io.Reader) (*StagedBlob, error) {
-	blob := &StagedBlob{Blob: history.Blob{ID: g.env.IDs.NewBlobID()}}
+func (g *fakeGroup) uploadBody(ctx context.Context, body io.Reader) (*StagedBody, error) {
+	blob := new(StagedBody)
 	_, err := blob.Upload(ctx, UploadRequest{Stager: g.stager, Deadline: new(deadline.Deadline), Body: body})
 	return blob, err
 }
@@ -193,13 +193,13 @@ func (g *fakeGroup) downloadExtents(extents ...history.Extent) (content []byte, 
 }
 
 // isDurable reports whether a write quorum of the present members has each stripe.
-func (g *fakeGroup) isDurable(blob *StagedBlob) bool {
+func (g *fakeGroup) isDurable(blob *StagedBody) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for stripe := range erasure.CountStripes(blob.Size) {
 		holderCount := 0
 		for slot := range cluster.AllSlots.All() {
-			if g.nodes[g.group.Members[slot].Node].fragments[wire.FragmentAddress{Blob: blob.ID, Stripe: stripe, Slot: slot}] != nil {
+			if g.nodes[g.group.Members[slot].Node].fragments[wire.FragmentAddress{Blob: blob.Blobs[0].ID, Stripe: stripe, Slot: slot}] != nil {
 				holderCount++
 			}
 		}
@@ -219,7 +219,7 @@ func TestSlowestThreeNeitherDelayTheUploadNorGrowItsMemory(t *testing.T) {
 		require.Equal(t, stripeCount*serviceTime, g.GetElapsed())
 		require.True(t, g.isDurable(blob))
 
-		g.stager.ForgetBlob(blob.Allocation, blob.ID)
+		blob.ForgetBlobs(g.stager)
 		g.calls.Wait()
 		for id := range cluster.MemberCount {
 			require.LessOrEqual(t, g.nodes[id].peak, staging.MinBacklogLimit+2*staging.MaxWindow)
@@ -288,7 +288,7 @@ func TestConfirmationRebuildsTheFragmentsOfReplacedMembers(t *testing.T) {
 		require.False(t, g.isDurable(blob))
 
 		confirmed := make(chan cluster.Epoch, 1)
-		request := coordinator.ConfirmationRequest{Staged: []history.Blob{blob.Blob}, Timeout: deadline.Timeout}
+		request := coordinator.ConfirmationRequest{Staged: []history.Blob{blob.Blobs[0]}, Timeout: deadline.Timeout}
 		coordinator.ConfirmDurability(g.env, request, func(epoch cluster.Epoch, err error) {
 			assert.NoError(t, err)
 			confirmed <- epoch
@@ -353,7 +353,7 @@ func TestDownloadFetchesOnlyTheNeededFragmentsAndSurvivesFourLosses(t *testing.T
 			var extents []history.Extent
 			var expected []byte
 			for _, bounds := range ranges {
-				extents = append(extents, history.Extent{Blob: blob.Blob, Offset: bounds[0], Length: bounds[1] - bounds[0]})
+				extents = append(extents, history.Extent{Blob: blob.Blobs[0], Offset: bounds[0], Length: bounds[1] - bounds[0]})
 				expected = append(expected, content[bounds[0]:bounds[1]]...)
 			}
 			actual, err := g.downloadExtents(extents...)
@@ -370,7 +370,7 @@ func TestDownloadFetchesOnlyTheNeededFragmentsAndSurvivesFourLosses(t *testing.T
 			requireRanges([2]int64{0, blob.Size}, [2]int64{5, 6}, [2]int64{erasure.StripeSize - 1, blob.Size - 2})
 		}
 		g.modifyNodes(5, func(n *fakeNode) { clear(n.fragments) })
-		_, err = g.downloadExtents(history.Extent{Blob: blob.Blob, Length: 1})
+		_, err = g.downloadExtents(history.Extent{Blob: blob.Blobs[0], Length: 1})
 		require.ErrorIs(t, err, wire.ErrUnavailable)
 	})
 }
@@ -381,7 +381,7 @@ func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 		content := makeContent(stripeCount * erasure.StripeSize)
 		blob, err := g.uploadContent(content)
 		require.NoError(t, err)
-		download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blob, Length: blob.Size}}, false)
+		download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, false)
 		defer download.Close()
 		for offset := 0; offset < len(content); {
 			data, err := download.ReadSegment()

@@ -18,15 +18,16 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// StagedBlob is a blob that members store outside any batch. It is not safe for concurrent use.
-type StagedBlob struct {
-	history.Blob
+// StagedBody is content that members store outside any batch. It is not safe for concurrent use.
+type StagedBody struct {
 	Allocation cluster.AllocationID
-	// Digest is set by Upload.
+	// Upload sets the other fields.
+	Blobs  []history.Blob
+	Size   int64
 	Digest history.ContentDigest
 }
 
-// UploadRequest has the parameters of StagedBlob.Upload.
+// UploadRequest has the parameters of StagedBody.Upload.
 type UploadRequest struct {
 	Stager   *staging.Stager
 	Deadline *deadline.Deadline
@@ -34,11 +35,13 @@ type UploadRequest struct {
 	Body io.Reader
 	// ComputeMD5 makes the ETag the content's MD5. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
 	ComputeMD5 bool
+	// StripesPerBlob, unless it is 0, replaces staging.MaxBlobStripes.
+	StripesPerBlob uint32
 }
 
 // pipeline feeds a staging.Upload: the caller reads, one goroutine for each stripe encodes, and one hashes in order.
 type pipeline struct {
-	blob     *StagedBlob
+	body     *StagedBody
 	upload   *staging.Upload
 	unhashed chan bodyStripe
 
@@ -53,13 +56,12 @@ type bodyStripe struct {
 	digest chan history.ContentDigest
 }
 
-// Upload stages the body as an empty blob with a new ID, and returns when a write quorum has acknowledged each stripe.
-// The stager keeps the blob until ForgetBlob, or until b is unreachable, as that of a batch which the application drops.
-func (b *StagedBlob) Upload(ctx context.Context, request UploadRequest) (history.ETag, error) {
-	stager := request.Stager
-	runtime.AddCleanup(b, func(dropped StagedBlob) { stager.ForgetBlob(dropped.Allocation, dropped.ID) }, *b)
+// Upload stages the body as new blobs, and returns when a write quorum has acknowledged each stripe.
+// The stager keeps them until ForgetBlobs, or until b is unreachable, as that of a batch which the application drops.
+func (b *StagedBody) Upload(ctx context.Context, request UploadRequest) (history.ETag, error) {
+	stager, stripesPerBlob := request.Stager, cmp.Or(request.StripesPerBlob, staging.MaxBlobStripes)
 	p := &pipeline{
-		blob: b, upload: stager.StartUpload(b.Allocation, b.ID, request.Deadline), unhashed: make(chan bodyStripe, 2),
+		body: b, upload: stager.StartUpload(b.Allocation, stripesPerBlob, request.Deadline), unhashed: make(chan bodyStripe, 2),
 		stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool),
 	}
 	defer p.stripeBuffers.returnToPool()
@@ -73,7 +75,17 @@ func (b *StagedBlob) Upload(ctx context.Context, request UploadRequest) (history
 	}
 	close(p.unhashed)
 	p.upload.Finish(func(err error) { finished <- err })
-	return <-hashed, cmp.Or(<-finished, ctx.Err())
+	etag, err := <-hashed, cmp.Or(<-finished, ctx.Err())
+	b.Blobs = p.upload.GetBlobs()
+	runtime.AddCleanup(b, func(dropped StagedBody) { dropped.ForgetBlobs(stager) }, *b)
+	return etag, err
+}
+
+// ForgetBlobs ends the renewal of a body that is committed or abandoned.
+func (b *StagedBody) ForgetBlobs(stager *staging.Stager) {
+	for _, blob := range b.Blobs {
+		stager.ForgetBlob(b.Allocation, blob.ID)
+	}
 }
 
 func (p *pipeline) readStripes(ctx context.Context, body io.Reader) error {
@@ -85,7 +97,7 @@ func (p *pipeline) readStripes(ctx context.Context, body io.Reader) error {
 			p.stripeBuffers.releaseBuffer(buffer)
 			return err
 		}
-		p.blob.Size += int64(length)
+		p.body.Size += int64(length)
 		read := bodyStripe{buffer: buffer, data: (*buffer)[:length], digest: make(chan history.ContentDigest, 1)}
 		p.upload.AddStripe(length, func(stripe *staging.Stripe, err error) {
 			if err == nil {
@@ -110,7 +122,7 @@ func (p *pipeline) encodeStripe(stripe *staging.Stripe, read bodyStripe) {
 	if len(read.data) > erasure.InlineLimit {
 		buffer, release = p.fragmentBuffers.acquireBuffer(), func() { p.fragmentBuffers.releaseBuffer(buffer) }
 	}
-	fragments := erasure.EncodeInto(*buffer, p.blob.ID, stripe.Index, read.data)
+	fragments := erasure.EncodeInto(*buffer, stripe.Blob, stripe.Index, read.data)
 	stripe.Send(&fragments, release)
 	read.digest <- sha256.Sum256(read.data)
 }
@@ -129,7 +141,7 @@ func (p *pipeline) hashStripes(computeMD5 bool) history.ETag {
 		stripeDigests = append(stripeDigests, <-stripe.digest)
 		p.stripeBuffers.releaseBuffer(stripe.buffer)
 	}
-	p.blob.Digest = history.CombineDigests(stripeDigests)
+	p.body.Digest = history.CombineDigests(stripeDigests)
 	etag := history.ETag{MD5: [md5.Size]byte(digest.Sum(nil))}
 	if !computeMD5 {
 		etag.PartCount = 1

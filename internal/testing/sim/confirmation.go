@@ -84,7 +84,10 @@ func (m *allocationModel) recordContent(batch *history.SealedBatch, decided *his
 func (m *allocationModel) listNewExtents(o *operation, version uint64) (extents []history.Extent) {
 	change, state := &o.submission.Operation.Changes[0], &m.versions[version]
 	for _, blob := range change.Content.Staged {
-		return []history.Extent{{Blob: blob, Length: blob.Size}}
+		extents = append(extents, history.Extent{Blob: blob, Length: blob.Size})
+	}
+	if len(extents) > 0 {
+		return extents
 	}
 	if change.Kind == history.ChangeCopyPart {
 		query := &history.Query{Kind: history.QueryParts, Path: change.Path, Upload: change.Upload, WithExtents: true}

@@ -25,7 +25,6 @@ var stagedSizes = []int{24, 24, stripeSize, stripeSize + 8, 2 * stripeSize, 3*st
 type streamedUpload struct {
 	client *client
 	upload *staging.Upload
-	blob   cluster.UniqueID
 	unsent []byte
 	// maxInputDelay bounds the wait for each stripe of the body.
 	maxInputDelay time.Duration
@@ -64,22 +63,19 @@ func (g *placementGroup) replaceConfirmedHolders() {
 
 // stageContent uploads content for change. If that succeeds, it passes commit the operation.
 func (c *client) stageContent(change history.Change, content []byte, commit func(*operation)) {
-	s, blob := c.sim, history.Blob{ID: c.env.IDs.NewID(), Size: int64(len(content))}
+	s := c.sim
 	setContent(&change, content)
-	change.Content.Staged = []history.Blob{blob}
-	c.model.getBlob(blob.ID).isStaged = true
-	c.model.stagedBlobs = append(c.model.stagedBlobs, blob.ID)
-	s.logf("%s uploads %d bytes as blob %v", c.name, blob.Size, blob.ID)
-
-	upload := c.stager.StartUpload(c.model.id, blob.ID, new(deadline.Deadline))
-	u := &streamedUpload{client: c, upload: upload, blob: blob.ID, unsent: content}
+	s.logf("%s uploads %d bytes", c.name, len(content))
+	upload := c.stager.StartUpload(c.model.id, drawElement[uint32](s, 1, 3, staging.MaxBlobStripes), new(deadline.Deadline))
+	u := &streamedUpload{client: c, upload: upload, unsent: content}
 	u.maxInputDelay = drawElement(s, 0, 0, 0, 0, 0, time.Millisecond, 20*time.Millisecond, 500*time.Millisecond)
 	u.done = func(err error) {
-		s.logf("%s: upload of blob %v returns error %v", c.name, blob.ID, err)
+		change.Content.Staged = upload.GetBlobs()
+		s.logf("%s: upload of blobs %v returns error %v", c.name, change.Content.Staged, err)
 		s.markIf(err != nil, markUploadFailed)
 		c.pendingCount--
 		if err != nil {
-			c.stager.ForgetBlob(c.model.id, blob.ID)
+			c.forgetBlobs(change.Content.Staged)
 			return
 		}
 		commit(c.newOperation(change))
@@ -87,6 +83,12 @@ func (c *client) stageContent(change history.Change, content []byte, commit func
 	c.pendingCount++
 	c.scheduleCancellation(u.upload.Cancel)
 	u.sendNextStripe()
+}
+
+func (c *client) forgetBlobs(blobs []history.Blob) {
+	for _, blob := range blobs {
+		c.stager.ForgetBlob(c.model.id, blob.ID)
+	}
 }
 
 func (u *streamedUpload) sendNextStripe() {
@@ -103,9 +105,13 @@ func (u *streamedUpload) sendNextStripe() {
 			u.upload.Finish(u.done)
 			return
 		}
+		if stripe.Index == 0 {
+			c.model.getBlob(stripe.Blob).isStaged = true
+			c.model.stagedBlobs = append(c.model.stagedBlobs, stripe.Blob)
+		}
 		// The stripes are encoded in parallel, so they may be sent in any order.
 		c.AfterFunc(c.sim.drawDuration(baseLatency), func() {
-			fragments := erasure.Encode(u.blob, stripe.Index, data)
+			fragments := erasure.Encode(stripe.Blob, stripe.Index, data)
 			// The caller reuses the memory, so a fragment that is sent after this callback would be corrupt.
 			stripe.Send(&fragments, func() { fragments = erasure.Fragments{} })
 		})
@@ -129,9 +135,7 @@ func (c *client) commitContent(o *operation, proceed func(history.Result)) *cont
 	write := router.Write{Allocation: c.model.id, Submission: o.submission}
 	cancel := c.stager.Commit(r, write, func(result history.Result, err error) {
 		c.pendingCount--
-		for _, blob := range o.submission.Operation.Changes[0].Content.Staged {
-			c.stager.ForgetBlob(c.model.id, blob.ID)
-		}
+		c.forgetBlobs(o.submission.Operation.Changes[0].Content.Staged)
 		if err != nil || result.Status != history.StatusOK {
 			return
 		}

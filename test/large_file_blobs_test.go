@@ -1,0 +1,19 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/staging"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func TestFileOfSeveralBlobsSurvivesFourLosses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	allocation := createAllocation(t, c, "film")
+	contents := map[string][]byte{"file": makeContent("file", staging.MaxBlobStripes*erasure.StripeSize+1000)}
+	waitUntilConverged(t, allocation, putFile(t, allocation, "file", contents["file"]).Version)
+	c.Kill(getMembers(t, allocation)[:4]...)
+	requireFiles(t, c, "film", contents)
+}
