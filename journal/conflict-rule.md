@@ -44,11 +44,22 @@ Only the deciding coordinator knows in every case. After a stall it now tells ea
 That gave false conflicts. Such a member now begins a new log.
 
 **A failed attempt.** Two undetected old disks can still cause a false conflict. Counting each member that has restarted since the write began as silent removed both cases that the simulator had found.
-But it hid a conflict in 8 of the first 1,100 schedules, and was undone.
+But it gave too high a base version in 8 of the first 1,100 schedules, and was undone.
 
 **Missing evidence.** If every holder has restarted since the write began, a conflict would be false for most overwrites, and a success could lose one.
 The write goes ahead with the version that is proven, and the members report what would be a conflict as unavailable. New files and conditional writes still succeed.
 Thinning old entries was rejected for the same reason: it would hide conflicts in proportion to the delay.
+
+**On real processes** (`experiments/overlap`, 300 pairs, three alternating runs on one VM at a load average of 59 to 75, fsync and internal TLS on):
+
+| Writers | Both succeed, before | Now | Median overlap of those pairs, before | Now |
+|---|---|---|---|---|
+| One gateway | 12.7, 21.6, 19.0% | 8.0, 7.1, 8.5% | 0.14, 0.20, 0.20 ms | 0.06, 0.10, 0.17 ms |
+| Two gateways | 15.4, 12.0, 11.2% | 9.3, 15.6, 11.9% | 0.23, 0.20, 0.15 ms | 0.11, 0.09, 0.13 ms |
+| Go clients that forward | 5.4, 6.9, 11.3% | 6.6, 14.1, 11.4% | 0.08, 0.08, 0.08 ms | 0.10, 0.08, 0.08 ms |
+| Go clients that coordinate | 27.1, 32.1, 28.4% | 22.4, 26.5, 34.7% | 0.44, 0.23, 0.34 ms | 0.47, 0.26, 0.20 ms |
+
+Only the first row changed beyond the noise: on a healthy cluster, the window was travel time already. No run had a false conflict. The machine was too busy to compare the latency or the CPU time of a save.
 
 ## Pruned deletions
 
