@@ -59,6 +59,7 @@ It now has two members whose old disks go undetected. Of 40,000 schedules with o
 - With three members down, a small save takes 2 rounds instead of 4, and a deletion 1 instead of 3.
 - A recovery can wait although 7 members answer. That needs an unacknowledged small save with 3 to 5 holders, created while all members were healthy, a restart of every reachable member without it, and no word from its coordinator.
   Tolerating only two old disks on the fast path would limit this to 5 holders among 7. But three old disks beside two silent members would then undo a write that still has seven fragments, and a wait can be ended while a rollback cannot.
+  The wait is not rare after a kill of all nodes under load. At first it also applied to the tails of earlier releases, and seven nodes then took no write on any of the three fixtures of killed releases. Those tails now keep their rules.
   Wide batches would remove the fast path, and with it this wait.
 
 ## Superseded processes

@@ -62,7 +62,7 @@ var _ = registerMutants([]mutant{
 	{
 		"joining-is-not-silent", "TestJoiningIsNotSilent", []edit{
 			{prepareFile, "p.joining.Add(slot)", "p.voting.Add(slot); p.votes = append(p.votes, &vote{slot: slot, runID: reply.RunID})"},
-			{recoveryFile, "batch.Witnesses.Has(v.slot, v.runID)", "batch.Witnesses.Has(v.slot, v.runID) || v.certificate == wire.Certificate{}"},
+			{recoveryFile, "v.slot, v.runID)", "v.slot, v.runID) || v.certificate == wire.Certificate{}"},
 		},
 	},
 	{"epoch-from-rejection", "TestEpochFromRejection", []edit{

@@ -4,13 +4,12 @@ package mutants
 
 const witnessesFile = "replication/coordinator/witnesses.go"
 
-var restartedMemberRefutes = []edit{{recoveryFile, "batch.Witnesses.Has(v.slot, v.runID)", "true"}}
+var restartedMemberRefutes = []edit{{recoveryFile, "isWitness(&batch.Witnesses, v.slot, v.runID)", "true"}}
 
 var _ = registerMutants([]mutant{
 	{"restarted-member-refutes", "TestDeletionOnSevenMembersSurvivesTwoOldDisks", restartedMemberRefutes},
-	{"restarted-member-refutes-in-simulator", simulatorTest, restartedMemberRefutes},
 	{"reader-trusts-restarted", "TestDeletionOnSevenMembersSurvivesTwoOldDisks", []edit{
-		{readRuleFile, "batch.Witnesses.Has(slot, reply.RunID)", "true"},
+		{readRuleFile, "isWitness(&batch.Witnesses, slot, reply.RunID)", "true"},
 	}},
 	{"fast-path-tolerates-three-losses", "TestFastPathWriteSurvivesOldDisks", []edit{
 		{witnessesFile, "joiningCount > maxLostCount", "joiningCount >= maxLostCount"},

@@ -175,6 +175,19 @@ func TestSevenMembersRollBackWithAnyEvidence(t *testing.T) {
 	}
 }
 
+func TestBatchWithoutWitnessesToleratesOneOldDisk(t *testing.T) {
+	s := newScenario(t)
+	for _, member := range s.members {
+		member.runID = 0
+	}
+	s.startWrite("01234", "x", "X")
+	s.crashMembers(allMembers)
+	s.replaceMembers("9")
+	s.requireUndecidable("0123459")
+	s.completeWrite(firstSeven)
+	s.requireContent(firstSeven, "x", "")
+}
+
 func TestTenRestartedMembersRollBackBelowSixHolders(t *testing.T) {
 	s := newScenario(t)
 	s.startWrite("01234", "x", "X")

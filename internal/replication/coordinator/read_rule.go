@@ -86,7 +86,7 @@ func (r *readRule) collectCandidates() {
 func (r *readRule) findAbsence(batch wire.TentativeBatch) (absent absence) {
 	for slot := range r.replied.All() {
 		if reply := r.replies[slot]; reply.Committed < batch.Version && !slices.Contains(reply.Tentative, batch) {
-			absent.addMember(batch.Witnesses.Has(slot, reply.RunID))
+			absent.addMember(isWitness(&batch.Witnesses, slot, reply.RunID))
 		}
 	}
 	return absent

@@ -251,13 +251,18 @@ func mayHaveTakenFastPath(votes []*vote, joiningCount int, batch *history.Sealed
 	isAbandoned := slices.ContainsFunc(votes, func(v *vote) bool {
 		return !v.abandoned.Ballot.IsBelow(batch.Ballot) && v.abandoned.Version < batch.Version
 	})
-	return !batch.NeedsCertificate && !isAbandoned && !findAbsence(votes, batch).excludesFastPath(joiningCount)
+	absent := findAbsence(votes, batch)
+	if batch.Witnesses == (cluster.RunIDs{}) {
+		// The rules of earlier releases tolerate one old disk.
+		absent.witnessCount--
+	}
+	return !batch.NeedsCertificate && !isAbandoned && !absent.excludesFastPath(joiningCount)
 }
 
 func findAbsence(votes []*vote, batch *history.SealedBatch) (absent absence) {
 	for _, v := range votes {
 		if v.findBatch(batch) == nil {
-			absent.addMember(batch.Witnesses.Has(v.slot, v.runID))
+			absent.addMember(isWitness(&batch.Witnesses, v.slot, v.runID))
 		}
 	}
 	return absent

@@ -13,12 +13,17 @@ import (
 // maxLostCount members of an allocation may have lost state, known or not.
 const maxLostCount = cluster.MemberCount - cluster.DataCount
 
+// isWitness counts every run for a batch of an earlier release, which names none and keeps its rules.
+func isWitness(witnesses *cluster.RunIDs, slot cluster.Slot, id cluster.RunID) bool {
+	return witnesses.Has(slot, id) || *witnesses == cluster.RunIDs{}
+}
+
 // absence counts the voting members that lack a batch, and the witnesses among them.
 type absence struct{ memberCount, witnessCount int }
 
-func (a *absence) addMember(isWitness bool) {
+func (a *absence) addMember(countsAsWitness bool) {
 	a.memberCount++
-	if isWitness {
+	if countsAsWitness {
 		a.witnessCount++
 	}
 }
