@@ -52,6 +52,8 @@ It now has two members whose old disks go undetected. Of 40,000 schedules with o
 | 1 | A machine stayed isolated after its slot was handed over | A defect of the simulator; fixed. |
 | 1 | The successor of a joining member had version 0, and its predecessor version 1 | Open. The predecessor had just changed its slot, and apparently converted its replica after it had listed none. Neither voted. |
 
+Random schedules rarely revert both members between a decision and its commit: 2,000 of them did not always detect the mutant in which a restarted member refutes. `TestTwoOldDisksRightAfterADecision` forces that order.
+
 ## Cost
 
 - 41 bytes in each batch, and 4 in each reply to `Prepare`, `Accept` and `Read`. A healthy save has no further round.

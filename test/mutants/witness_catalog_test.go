@@ -8,6 +8,7 @@ var restartedMemberRefutes = []edit{{recoveryFile, "isWitness(&batch.Witnesses, 
 
 var _ = registerMutants([]mutant{
 	{"restarted-member-refutes", "TestDeletionOnSevenMembersSurvivesTwoOldDisks", restartedMemberRefutes},
+	{"restarted-member-refutes-in-simulator", "internal/testing/sim.TestTwoOldDisksRightAfterADecision", restartedMemberRefutes},
 	{"reader-trusts-restarted", "TestDeletionOnSevenMembersSurvivesTwoOldDisks", []edit{
 		{readRuleFile, "isWitness(&batch.Witnesses, slot, reply.RunID)", "true"},
 	}},
