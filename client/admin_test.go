@@ -17,7 +17,8 @@ func testSettings(t *testing.T, f *clienttest.Fixture) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, summary.Version, written.Version)
 	require.Equal(t, client.Summary{
-		Version: summary.Version, FileCount: 1, ByteCount: 60, Settings: client.Settings{QuotaBytes: 100, Retention: time.Hour},
+		Version: summary.Version, FileCount: 1, ByteCount: 60, StoredByteCount: 60,
+		Settings: client.Settings{QuotaBytes: 100, Retention: time.Hour},
 	}, summary)
 
 	_, err = f.PutBytes(t.Context(), "other", make([]byte, 60), client.PutOptions{})

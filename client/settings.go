@@ -37,8 +37,13 @@ type Summary struct {
 	FileCount     int64  `json:"files"`
 	ByteCount     int64  `json:"bytes"`
 	// UploadByteCount is the size of the incomplete multipart uploads. The quota limits its sum with ByteCount.
-	UploadByteCount int64    `json:"upload_bytes"`
-	Settings        Settings `json:"settings"`
+	UploadByteCount int64 `json:"upload_bytes"`
+	// StoredByteCount is the size of all content, with that of earlier versions, before erasure coding. Shared content counts once.
+	// RetainedByteCount is the sum of the sizes of the earlier versions.
+	// Both are -1 for an allocation of an earlier format, until about a minute after its next write.
+	StoredByteCount   int64    `json:"stored_bytes"`
+	RetainedByteCount int64    `json:"retained_bytes"`
+	Settings          Settings `json:"settings"`
 }
 
 // GetSummary returns the allocation's version, usage and settings.
@@ -51,9 +56,14 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 	settings := Settings{
 		LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention(),
 	}
+	usage := state.Usage
+	if !usage.IsCounted && answer.Version > 0 {
+		usage = history.Usage{StoredBytes: -1, RetainedBytes: -1}
+	}
 	return Summary{
 		Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes,
-		UploadByteCount: state.UploadBytes, Settings: settings,
+		UploadByteCount: state.UploadBytes, StoredByteCount: usage.StoredBytes + usage.RemoteBytes, RetainedByteCount: usage.RetainedBytes,
+		Settings: settings,
 	}, nil
 }
 

@@ -3,6 +3,9 @@ package test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
@@ -14,6 +17,12 @@ func TestFileOfSeveralBlobsSurvivesFourLosses(t *testing.T) {
 	allocation := createAllocation(t, c, "film")
 	contents := map[string][]byte{"file": makeContent("file", staging.MaxBlobStripes*erasure.StripeSize+1000)}
 	waitUntilConverged(t, allocation, putFile(t, allocation, "file", contents["file"]).Version)
+	c.MustRun("cp", "film/file", "film/copy")
+	c.MustRun("rm", "film/copy")
+	var summary client.Summary
+	c.MustRunJSON(&summary, "stat", "film")
+	require.EqualValues(t, len(contents["file"]), summary.StoredByteCount)
+	require.EqualValues(t, len(contents["file"]), summary.RetainedByteCount)
 	c.Kill(getMembers(t, allocation)[:4]...)
 	requireFiles(t, c, "film", contents)
 }

@@ -157,6 +157,10 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 			"allocation:\t%s\nversion:\t%d\noldest version:\t%d\nfiles:\t%d\nbytes:\t%d\nconflict mode:\t%s\nquota:\t%s\nretention:\t%v\n",
 			escapeText(allocation.GetName()), summary.Version, summary.OldestVersion, summary.FileCount, summary.ByteCount, conflictMode, quota,
 			retentionValue(summary.Settings.Retention))
+		if summary.StoredByteCount >= 0 {
+			fmt.Fprintf(output, "retained bytes:\t%d (earlier versions)\nstored bytes:\t%d (all versions, with shared content counted once)\n",
+				summary.RetainedByteCount, summary.StoredByteCount)
+		}
 		if summary.UploadByteCount > 0 {
 			fmt.Fprintf(output, "upload bytes:\t%d (incomplete multipart uploads, which count towards the quota)\n", summary.UploadByteCount)
 		}

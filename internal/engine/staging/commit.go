@@ -37,11 +37,14 @@ func (e StatusError) Error() string { return history.Status(e).String() }
 type confirmedWrite struct {
 	// Write has only the caller's conditions.
 	router.Write
+	stager *Stager
 	env    *wire.Environment
 	router Router
 	staged []history.Blob
 	// decided includes every write that was acknowledged before this one began. It is nil if no change shares content.
 	decided *history.Head
+	// hasLocations means that shared content may be in data allocations.
+	hasLocations bool
 
 	events taskqueue.Serial
 	// done is nil once the write has ended.
@@ -70,12 +73,12 @@ func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, 
 	if len(staged) == 0 && !hasSharedContent {
 		return r.Commit(write, done)
 	}
-	w := &confirmedWrite{Write: write, env: s.env, router: r, staged: staged, done: done}
+	w := &confirmedWrite{Write: write, stager: s, env: s.env, router: r, staged: staged, done: done}
 	w.Confirm = w.startConfirmation
 	startedAt, stateQuery := w.Submission.InitStartTime(s.env.Clock.GetElapsed()), history.Query{Kind: history.QueryState}
 	switch {
 	case !hasSharedContent:
-		w.events.Run(w.commitOperation)
+		w.events.Run(w.beginCommit)
 	case w.Submission.BaseVersionFixed:
 		w.readAllocation(stateQuery, &w.events, w.handleState)
 	default:
@@ -106,10 +109,15 @@ func (w *confirmedWrite) handleState(state *coordinator.ReadResult, err error) {
 		return
 	}
 	w.decided = &state.Answer.State.Head
+	w.hasLocations = state.Answer.State.Spread.LocationCount > 0
 	if s := &w.Submission; !s.BaseVersionFixed && !state.Base.IsUncertain {
 		s.Operation.BaseVersion, s.BaseVersionFixed = state.Base.Version, true
 	}
-	w.commitOperation()
+	w.beginCommit()
+}
+
+func (w *confirmedWrite) beginCommit() {
+	w.storeRemoteBlobs(slices.DeleteFunc(slices.Clone(w.staged), func(blob history.Blob) bool { return !blob.IsRemote() }))
 }
 
 func (w *confirmedWrite) commitOperation() {

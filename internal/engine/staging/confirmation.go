@@ -80,7 +80,11 @@ func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, t
 			done(err)
 		}
 	}
-	c.events.Run(c.checkContent)
+	if w.hasLocations {
+		c.events.Run(c.startLookups)
+	} else {
+		c.events.Run(c.checkContent)
+	}
 	return c.cancelConfirmation
 }
 
@@ -92,17 +96,21 @@ func (c *confirmation) cancelConfirmation() {
 }
 
 func (c *confirmation) checkContent() {
-	c.cancelCheck = coordinator.ConfirmDurability(c.write.env, c.request, func(epoch cluster.Epoch, err error) {
+	c.cancelCheck = confirmAllGroups(c.write.env, c.request, func(epoch cluster.Epoch, err error) {
 		c.events.Run(func() {
 			if !errors.Is(err, coordinator.ErrContentIncomplete) {
 				c.endConfirmation(epoch, err)
 				return
 			}
-			c.request.Decided = nil
-			c.resolveSharedContent()
-			c.advanceLookups()
+			c.startLookups()
 		})
 	})
+}
+
+func (c *confirmation) startLookups() {
+	c.request.Decided = nil
+	c.resolveSharedContent()
+	c.advanceLookups()
 }
 
 func (c *confirmation) addLookup(query history.Query, handle func(*history.Answer)) {

@@ -28,10 +28,11 @@ const (
 type Stripe struct {
 	Blob cluster.UniqueID
 	// Index and endOffset are relative to Blob.
-	Index     uint32
-	endOffset int64
-	stager    *Stager
-	upload    *Upload
+	Index      uint32
+	allocation cluster.AllocationID
+	endOffset  int64
+	stager     *Stager
+	upload     *Upload
 	// hasEnded belongs to the events of upload, and the fields below it to those of the stripe.
 	hasEnded bool
 
@@ -93,12 +94,12 @@ func (s *Stripe) endWrite(err error) {
 
 // advanceWrite begins a round if the map has a newer epoch, and then sends the fragments that are due, or fails.
 func (s *Stripe) advanceWrite() {
-	group := s.stager.env.Directory.GetGroup(s.upload.allocation.Group)
+	group := s.stager.env.Directory.GetGroup(s.allocation.Group)
 	err := s.cancelCause
 	switch {
 	case err != nil:
 	case s.round == nil && group == nil:
-		err = fmt.Errorf("%w: the cluster map lacks group %d", wire.ErrUnavailable, s.upload.allocation.Group)
+		err = fmt.Errorf("%w: the cluster map lacks group %d", wire.ErrUnavailable, s.allocation.Group)
 	case s.round == nil, group != nil && group.Epoch > s.round.group.Epoch:
 		s.round = &stripeRound{group: group}
 	default:
@@ -132,7 +133,7 @@ func (s *Stripe) sendFragment(r *stripeRound, slot cluster.Slot) {
 	env, node := s.stager.env, r.group.Members[slot].Node
 	load, reply := s.stager.getNodeLoad(node), new(wire.StatusReply)
 	address := wire.FragmentAddress{Blob: s.Blob, Stripe: s.Index, Slot: slot}
-	request := &wire.Stage{Allocation: s.upload.allocation, Epoch: r.group.Epoch, Address: address, Fragment: s.fragments[slot]}
+	request := &wire.Stage{Allocation: s.allocation, Epoch: r.group.Epoch, Address: address, Fragment: s.fragments[slot]}
 	r.pending.Add(slot)
 	load.callCount.Add(1)
 	env.Transport.Call(node, wire.ClassBulk, request, reply, func(err error) {
@@ -157,7 +158,7 @@ func (s *Stripe) recordReply(r *stripeRound, slot cluster.Slot, err error) {
 	}
 	missed := cluster.AllSlots &^ (r.acknowledged | r.pending)
 	if missed != 0 && r.acknowledged.Count() >= cluster.WriteQuorum {
-		s.stager.ReportMissedStripe(s.upload.allocation, s.Blob, s.Index, missed)
+		s.stager.ReportMissedStripe(s.allocation, s.Blob, s.Index, missed)
 	}
 	if r == s.round && r.acknowledged.Count() == cluster.WriteQuorum {
 		s.upload.deadline.RecordWriteQuorum()

@@ -12,12 +12,18 @@ import (
 // history.MaxFileSize then takes 18,205 of history.MaxExtents, which leaves 3 for each part.
 const MaxBlobStripes = 192
 
+// Placement returns the ID and the location of a new blob. If it declines, the blob stays in the allocation's own group.
+type Placement func() (blob history.Blob, isPlaced bool)
+
 // Upload is the window of one body's stripes, which it divides into blobs.
 // Its caller alternates between AddStripe
 // and the callback of that call, and ends with Finish. Cancel may be called at any time.
 //
 // Callbacks must not block, and may run before the call returns.
 type Upload struct {
+	// Placement may be set before the first AddStripe.
+	Placement Placement
+
 	stager     *Stager
 	allocation cluster.AllocationID
 	deadline   *deadline.Deadline
@@ -53,16 +59,27 @@ func (u *Upload) AddStripe(size int, admit func(*Stripe, error)) {
 			return
 		}
 		if len(u.blobs) == 0 || erasure.CountStripes(u.blobs[len(u.blobs)-1].Size) == u.stripesPerBlob {
-			u.blobs = append(u.blobs, history.Blob{ID: u.stager.env.IDs.NewBlobID()})
-			u.stager.TrackBlob(u.allocation, u.blobs[len(u.blobs)-1])
+			u.beginBlob()
 		}
 		blob := &u.blobs[len(u.blobs)-1]
 		stripe := &Stripe{Blob: blob.ID, Index: erasure.CountStripes(blob.Size), upload: u, stager: u.stager}
 		blob.Size += int64(size)
-		stripe.endOffset = blob.Size
+		stripe.allocation, stripe.endOffset = blob.GetAllocation(u.allocation), blob.Size
 		u.window = append(u.window, stripe)
 		admit(stripe, nil)
 	})
+}
+
+func (u *Upload) beginBlob() {
+	blob, isPlaced := history.Blob{}, false
+	if u.Placement != nil {
+		blob, isPlaced = u.Placement()
+	}
+	if !isPlaced {
+		blob = history.Blob{ID: u.stager.env.IDs.NewBlobID()}
+	}
+	u.blobs = append(u.blobs, blob)
+	u.stager.TrackBlob(blob.GetAllocation(u.allocation), blob.OmitLocation())
 }
 
 // Finish calls done once every stripe has ended. Without an error, a write quorum has acknowledged each of them.
@@ -100,7 +117,7 @@ func (u *Upload) awaitWindow(maxLength int, resume func()) {
 func (u *Upload) advanceWindow() {
 	for ; len(u.window) > 0 && u.window[0].hasEnded; u.window = u.window[1:] {
 		if u.err == nil {
-			u.stager.TrackBlob(u.allocation, history.Blob{ID: u.window[0].Blob, Size: u.window[0].endOffset})
+			u.stager.TrackBlob(u.window[0].allocation, history.Blob{ID: u.window[0].Blob, Size: u.window[0].endOffset})
 		}
 	}
 	if resume := u.resume; resume != nil && len(u.window) <= u.resumeLength {

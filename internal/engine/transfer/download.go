@@ -237,7 +237,7 @@ func (d *Download) fetchSegment(s *segment) {
 	stripeSize := erasure.GetStripeSize(s.blob.Size, s.stripe)
 	shardSize := erasure.GetShardSize(stripeSize)
 	request := coordinator.StripeRequest{
-		Allocation: d.allocation, Blob: s.blob.ID, Stripe: s.stripe, Class: wire.ClassBulk, Payloads: &s.payloads,
+		Allocation: s.blob.GetAllocation(d.allocation), Blob: s.blob.ID, Stripe: s.stripe, Class: wire.ClassBulk, Payloads: &s.payloads,
 	}
 	for slot := s.start / shardSize; slot*shardSize < s.end; slot++ {
 		request.Needed.Add(cluster.Slot(slot))

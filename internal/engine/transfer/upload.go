@@ -84,7 +84,7 @@ func (b *StagedBody) Upload(ctx context.Context, request UploadRequest) (history
 // ForgetBlobs ends the renewal of a body that is committed or abandoned.
 func (b *StagedBody) ForgetBlobs(stager *staging.Stager) {
 	for _, blob := range b.Blobs {
-		stager.ForgetBlob(b.Allocation, blob.ID)
+		stager.ForgetBlob(blob.GetAllocation(b.Allocation), blob.ID)
 	}
 }
 

@@ -85,6 +85,7 @@ type Collector struct {
 	isReporting  atomic.Bool
 
 	prunes, uploads, stagings, deletions, discards *scheduler.Queue[cluster.AllocationID]
+	releases, ownerChecks, usageCounts             *scheduler.Queue[cluster.AllocationID]
 	flushes                                        *scheduler.Queue[struct{}]
 	// discardPasses maps an allocation to its unfinished discardPass.
 	discardPasses sync.Map
@@ -118,6 +119,9 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 	c.uploads = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runUploadExpiry)
 	c.stagings = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runStagingExpiry)
 	c.deletions = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDeletion)
+	c.releases = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runReleases)
+	c.ownerChecks = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runOwnerCheck)
+	c.usageCounts = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runUsageCount)
 	c.discards = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDiscard)
 	c.flushes = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runFlush)
 	return c
@@ -152,7 +156,12 @@ func (c *Collector) ObserveReplica(allocation cluster.AllocationID, header *repl
 	if header.State.Deleted {
 		c.deletions.Add(allocation, deletionDelay)
 	}
-	c.trackState(allocation, &header.State)
+	state, turn := &header.State, getTurn(allocation.Group, header.Slot)
+	if state.Format != 0 && !state.Deleted && !state.Usage.IsCounted {
+		c.usageCounts.Add(allocation, time.Duration(1+turn)*usageDelay)
+	}
+	c.observeSpreading(allocation, state, turn)
+	c.trackState(allocation, state)
 }
 
 // findMembership returns the group and this node's slot in it, or nil if the node is not a member.

@@ -11,15 +11,22 @@ import (
 // holderCounts has the fewest members that hold any one stripe of a file. possible includes those that did not answer.
 type holderCounts struct{ confirmed, possible int }
 
-// holderCheck counts the members that hold the stripes of some files.
+// holderCheck counts the members that hold the stripes of some files of owner.
 type holderCheck struct {
-	transport wire.Transport
-	group     *cluster.Group
-	template  wire.CheckStripes
-	// ranges has the stripes that remain to be checked, and fileIndexes the index in counts for each.
-	ranges      []wire.StripeRange
+	env   *wire.Environment
+	owner cluster.AllocationID
+	pages []*holderPage
+	// lastPages has the last of pages for each allocation that holds content.
+	lastPages  map[cluster.AllocationID]*holderPage
+	rangeCount int
+	counts     []holderCounts
+}
+
+// holderPage is one request, with the index in holderCheck.counts for each of its ranges.
+type holderPage struct {
+	request     wire.CheckStripes
 	fileIndexes []int
-	counts      []holderCounts
+	stripeCount uint32
 }
 
 // addFile appends an element to counts. A file that is nil or empty counts as held by all members.
@@ -31,40 +38,54 @@ func (h *holderCheck) addFile(file *history.File) {
 	for _, extent := range file.Extents {
 		end := erasure.CountStripes(extent.Offset + extent.Length)
 		for first := erasure.GetStripeIndex(extent.Offset); first < end && !extent.IsHole(); first += wire.MaxCheckedStripes {
-			h.ranges = append(h.ranges, wire.StripeRange{Blob: extent.Blob, First: first, Count: min(end-first, wire.MaxCheckedStripes)})
-			h.fileIndexes = append(h.fileIndexes, len(h.counts)-1)
+			stripes := wire.StripeRange{Blob: extent.Blob.OmitLocation(), First: first, Count: min(end-first, wire.MaxCheckedStripes)}
+			h.addRange(extent.Blob.GetAllocation(h.owner), stripes)
 		}
 	}
 }
 
+func (h *holderCheck) addRange(allocation cluster.AllocationID, stripes wire.StripeRange) {
+	page := h.lastPages[allocation]
+	if page == nil || len(page.fileIndexes) == wire.MaxCheckedRanges || page.stripeCount+stripes.Count > wire.MaxCheckedStripes {
+		page = &holderPage{request: wire.CheckStripes{Allocation: allocation}}
+		h.pages, h.lastPages[allocation] = append(h.pages, page), page
+	}
+	page.request.Ranges, page.fileIndexes = append(page.request.Ranges, stripes), append(page.fileIndexes, len(h.counts)-1)
+	page.stripeCount += stripes.Count
+	h.rangeCount++
+}
+
 // countHolders calls done once counts is final.
 func (h *holderCheck) countHolders(done func()) {
-	if len(h.ranges) == 0 {
+	if len(h.pages) == 0 {
 		done()
 		return
 	}
-	length := 0
-	for stripeCount := uint32(0); length < min(len(h.ranges), wire.MaxCheckedRanges); length++ {
-		stripeCount += h.ranges[length].Count
-		if stripeCount > wire.MaxCheckedStripes {
-			break
+	page := h.pages[0]
+	h.pages = h.pages[1:]
+	finishPage := func(replies []*wire.CheckStripesReply) {
+		h.addReplies(page, replies)
+		h.countHolders(done)
+	}
+	group := h.env.Directory.GetGroup(page.request.Allocation.Group)
+	if group == nil {
+		finishPage(make([]*wire.CheckStripesReply, cluster.MemberCount))
+		return
+	}
+	page.request.Epoch = group.Epoch
+	host.CallPeers(h.env.Transport, listMembers(group, 0), &page.request, finishPage)
+}
+
+func (h *holderCheck) addReplies(page *holderPage, replies []*wire.CheckStripesReply) {
+	item := 0
+	for index, stripes := range page.request.Ranges {
+		fewest := &h.counts[page.fileIndexes[index]]
+		for range stripes.Count {
+			counts := countItemHolders(replies, item)
+			*fewest = holderCounts{min(fewest.confirmed, counts.confirmed), min(fewest.possible, counts.possible)}
+			item++
 		}
 	}
-	request := h.template
-	request.Ranges = h.ranges[:length]
-	host.CallPeers(h.transport, listMembers(h.group, 0), &request, func(replies []*wire.CheckStripesReply) {
-		item := 0
-		for index, stripes := range request.Ranges {
-			fewest := &h.counts[h.fileIndexes[index]]
-			for range stripes.Count {
-				counts := countItemHolders(replies, item)
-				*fewest = holderCounts{min(fewest.confirmed, counts.confirmed), min(fewest.possible, counts.possible)}
-				item++
-			}
-		}
-		h.ranges, h.fileIndexes = h.ranges[length:], h.fileIndexes[length:]
-		h.countHolders(done)
-	})
 }
 
 func countItemHolders(replies []*wire.CheckStripesReply, item int) (counts holderCounts) {

@@ -56,7 +56,7 @@ func (c *Collector) chooseReleaseStep(allocation cluster.AllocationID, group *cl
 				finishStep(nil, true)
 				return
 			}
-			c.checkKeptPage(allocation, group, pass, finishStep)
+			c.checkKeptPage(allocation, pass, finishStep)
 		})
 	}
 }
@@ -65,10 +65,8 @@ func (c *Collector) chooseReleaseStep(allocation cluster.AllocationID, group *cl
 func (p *releasePass) recordFailure(cause error) { p.cause, p.lostPaths = cause, nil }
 
 // checkKeptPage calls done with the paths of the next page whose kept files may be released.
-func (c *Collector) checkKeptPage(
-	allocation cluster.AllocationID, group *cluster.Group, pass *releasePass, done func(released []string, isLast bool),
-) {
-	check := &holderCheck{transport: c.env.Transport, group: group, template: wire.CheckStripes{Allocation: allocation, Epoch: group.Epoch}}
+func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *releasePass, done func(released []string, isLast bool)) {
+	check := &holderCheck{env: c.env, owner: allocation, lastPages: map[cluster.AllocationID]*holderPage{}}
 	snapshot, _ := c.openSnapshot(allocation)
 	if snapshot == nil {
 		pass.recordFailure(errBehind)
@@ -77,7 +75,7 @@ func (c *Collector) checkKeptPage(
 	}
 	var page []history.KeptPath
 	for kept := range history.ScanKeptPaths(snapshot, allocation, pass.nextPath) {
-		if pass.nextPath = kept.Path; len(page) == keptPageLength || len(check.ranges) >= wire.MaxCheckedRanges {
+		if pass.nextPath = kept.Path; len(page) == keptPageLength || check.rangeCount >= wire.MaxCheckedRanges {
 			break
 		}
 		page = append(page, kept)

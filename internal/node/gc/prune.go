@@ -156,6 +156,8 @@ func (c *Collector) permitPrune(t *tracker, request *wire.CheckPrune, replies []
 	change.Prune = &history.PruneOptions{KeepsReplaced: completeCount < SuccessorQuorum, RecordLimit: c.findRecordLimit(replies)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// The replies say nothing about the content in data allocations.
+	change.Prune.KeepsReplaced = change.Prune.KeepsReplaced || t.state.Spread.LocationCount > 0
 	if t.state.IsPrunedTo(t.state.LastSupersedeVersion) && change.Prune.RecordLimit <= t.state.PrunedVersion {
 		// The prune would only add its own record.
 		t.isPruning = false

@@ -33,5 +33,6 @@ func (c *Collector) recordPruneError(allocation cluster.AllocationID, err error)
 func (c *Collector) ListCleanupStalls() []scheduler.Stall {
 	stalls := c.uploads.AppendStall(nil, "expiry of multipart uploads", "")
 	stalls = c.stagings.AppendStall(stalls, "expiry of abandoned uploads", "")
+	stalls = c.releases.AppendStall(stalls, "deletion in data allocations", "")
 	return c.deletions.AppendStall(stalls, "deletion", "")
 }

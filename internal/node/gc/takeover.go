@@ -18,6 +18,11 @@ func getResponsibleSlot(group cluster.GroupID) cluster.Slot {
 	return cluster.Slot(group % cluster.MemberCount)
 }
 
+// getTurn counts the slots that precede slot in the order of the group.
+func getTurn(group cluster.GroupID, slot cluster.Slot) int {
+	return int(slot+cluster.MemberCount-getResponsibleSlot(group)) % cluster.MemberCount
+}
+
 // getRank counts the members that precede this node, apart from those that are known to be unavailable.
 func (c *Collector) getRank(group *cluster.Group) (rank int) {
 	for offset := range cluster.Slot(cluster.MemberCount) {

@@ -54,7 +54,7 @@ func (c *Collector) trackState(allocation cluster.AllocationID, state *history.S
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	t := c.trackers[allocation]
-	if !hasPrunableData && state.UploadCount == 0 && state.KeptFileCount == 0 {
+	if !hasPrunableData && !state.HasOpenUploads() && state.KeptFileCount == 0 {
 		c.removeTracker(allocation)
 		return
 	}
@@ -66,7 +66,7 @@ func (c *Collector) trackState(allocation cluster.AllocationID, state *history.S
 	latest := observation{state.Head.Version, c.getUptime()}
 	c.trackPrunes(allocation, t, state, latest.uptime)
 	t.state = *state
-	startsPeriod := state.UploadCount > 0 && t.uploads.version == 0
+	startsPeriod := state.HasOpenUploads() && t.uploads.version == 0
 	if startsPeriod {
 		t.uploads = latest
 		c.scheduleFlush(allocation)

@@ -32,7 +32,7 @@ func (c *Collector) runUploadExpiry(allocation cluster.AllocationID, done func(e
 	}
 	c.mutex.Lock()
 	t.uploads = (observation{})
-	if t.state.UploadCount > 0 {
+	if t.state.HasOpenUploads() {
 		t.uploads = observation{t.state.Head.Version, c.getUptime()}
 		c.uploads.Add(allocation, c.Timeouts.Upload)
 	}

@@ -58,6 +58,7 @@ func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State,
 	a.effects = &Effects{Writes: kv.NewOverlay(reader), keys: a.keys, parentHorizon: parent.Horizon, parentDeleted: parent.Deleted}
 	a.state, a.operations = parent, batch.Operations
 	a.state.Format = max(parent.Format, batch.Format)
+	a.state.Usage.IsCounted = parent.Usage.IsCounted || (parent.Head.Version == 0 && !a.isLegacy())
 	a.advanceTime(batch)
 	a.named = make([]Blob, 0, len(batch.InlineBlobs))
 	return a
@@ -224,11 +225,24 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeWriteRanges:         (*applier).applyWriteRanges,
 	ChangeCancelRequest:       (*applier).applyCancelRequest,
 	ChangeSetLock:             (*applier).applySetLock,
+
+	ChangeCorrectUsage:  (*applier).applyCorrectUsage,
+	ChangeAddLocation:   (*applier).applyAddLocation,
+	ChangeReserveRange:  (*applier).applyReserveRange,
+	ChangeSealRange:     (*applier).applySealRange,
+	ChangeFinishRelease: (*applier).applyFinishRelease,
+	ChangeSetOwner:      (*applier).applySetOwner,
+	ChangeStoreBlobs:    (*applier).applyStoreBlobs,
+	ChangeDeleteBlobs:   (*applier).applyDeleteBlobs,
+	ChangeCloseRange:    (*applier).applyCloseRange,
 }
 
 func (a *applier) applyChange(change *Change) Status {
 	if a.state.Deleted {
 		return StatusDeleted
+	}
+	if a.isMisdirected(change) {
+		return StatusNotFound
 	}
 	return changeHandlers[change.Kind](a, change)
 }

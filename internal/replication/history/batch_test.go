@@ -22,7 +22,7 @@ func TestValidateNamesTheCause(t *testing.T) {
 		"path length 4097 exceeds":     makePut(strings.Repeat("a", MaxPathLength+1), "A"),
 		"inline size 262145 exceeds":   {Kind: ChangePut, Path: "a", Content: Content{Size: erasure.InlineLimit + 1}},
 		"inline size -1 is negative":   {Kind: ChangePut, Path: "a", Content: Content{Size: -1}},
-		"staged blobs have 1 bytes":    {Kind: ChangePut, Path: "a", Content: Content{Size: 2, Staged: []Blob{{makeID(1), 1}}}},
+		"staged blobs have 1 bytes":    {Kind: ChangePut, Path: "a", Content: Content{Size: 2, Staged: []Blob{{ID: makeID(1), Size: 1}}}},
 		"attribute count 1025 exceeds": {Kind: ChangePut, Path: "a", Attributes: make([]Attribute, MaxAttributes+1)},
 		"attribute size 16385 exceeds": {Kind: ChangePut, Path: "a", Attributes: []Attribute{{"k", strings.Repeat("v", MaxAttributeBytes)}}},
 		"upload ID is zero":            {Kind: ChangeAbortUpload, Path: "a"},

@@ -16,12 +16,17 @@ import (
 type blobRecord struct {
 	isStaged       bool
 	referenceCount uint64
+	// location is Blob.Location.
+	location cluster.AllocationID
 }
 
 var implicitBlobRecord = blobRecord{referenceCount: 1}
 
 // Code implements codec.Value.
 func (r *blobRecord) Code(c *codec.Codec) {
+	fields := c.BeginTagged()
+	fields.CodeField(1, r.location != cluster.AllocationID{}, func() { r.location.Code(c) })
+	fields.End()
 	c.Bool(&r.isStaged)
 	codec.Uint(c, &r.referenceCount)
 }
@@ -49,6 +54,7 @@ func (a *applier) nameContent(content *Content) ([]Extent, Status) {
 	if content.IsInline() {
 		blob := Blob{ID: content.Inline, Size: content.Size}
 		a.named = append(a.named, blob)
+		a.countBlob(blob, 1)
 		return []Extent{makeWholeExtent(blob)}, StatusOK
 	}
 	extents := make([]Extent, len(content.Staged))
@@ -56,11 +62,18 @@ func (a *applier) nameContent(content *Content) ([]Extent, Status) {
 		key := a.keys.makeBlobKey(blob.ID)
 		record, found := a.getBlobRecord(key)
 		switch {
+		case !found && blob.IsRemote():
+			if !a.isReserved(blob) {
+				return nil, StatusBlobAborted
+			}
+			record = blobRecord{isStaged: true, location: blob.Location}
+			a.countBlob(blob, 1)
 		case !found:
 			record = blobRecord{isStaged: true}
+			a.countBlob(blob, 1)
 			a.named = append(a.named, blob)
 			a.work += int(blob.Size / stagedBytesPerWork)
-		case record.referenceCount == 0:
+		case record.referenceCount == 0, record.location != blob.Location:
 			return nil, StatusBlobAborted
 		}
 		record.referenceCount++
@@ -97,8 +110,18 @@ func (a *applier) releaseExtents(extents []Extent) {
 			a.setBlobRecord(key, record)
 		}
 		if record.referenceCount == 0 {
-			a.released = append(a.released, extents[i].Blob)
+			a.releaseBlob(extents[i].Blob)
 		}
+	}
+}
+
+// releaseBlob follows the removal of the last reference.
+func (a *applier) releaseBlob(blob Blob) {
+	a.countBlob(blob, -1)
+	if blob.IsRemote() {
+		a.setBlobQueued(blob.Location, blob.ID, true)
+	} else {
+		a.released = append(a.released, blob)
 	}
 }
 
@@ -124,7 +147,7 @@ func IsBlobReleased(reader kv.Reader, allocation cluster.AllocationID, blob clus
 	return record.referenceCount == 0
 }
 
-// ScanBlobs iterates over every referenced blob of an allocation that is not deleted, possibly more than once.
+// ScanBlobs iterates over every referenced local blob of an allocation that is not deleted, possibly more than once.
 // The second value is true for the references of current files and uploads, which come first.
 func ScanBlobs(reader kv.Reader, allocation cluster.AllocationID) iter.Seq2[Blob, bool] {
 	return func(yield func(Blob, bool) bool) {

@@ -59,6 +59,27 @@ const (
 	ChangeCancelRequest
 	// ChangeSetLock replaces the lock of Lock.Lease, and renews it. One without ranges is removed. Path only describes it.
 	ChangeSetLock
+	// ChangeCorrectUsage adds Usage to counts that omit earlier formats.
+	ChangeCorrectUsage
+
+	// The following kinds use Spread. The first four apply to an owner, and the others to a data allocation.
+
+	// ChangeAddLocation permits reservations in the data allocation Peer, which must have committed ChangeSetOwner.
+	ChangeAddLocation
+	// ChangeReserveRange permits files to name the blobs of Range in Peer. A counter that was reserved before is StatusConflict.
+	ChangeReserveRange
+	// ChangeSealRange ends that permission, and queues the range.
+	ChangeSealRange
+	// ChangeFinishRelease removes Blobs, and Range unless it is empty, from the queue of Peer.
+	ChangeFinishRelease
+	// ChangeSetOwner makes an unused allocation a data allocation of Peer.
+	ChangeSetOwner
+	// ChangeStoreBlobs keeps each staged blob of Content until its owner releases it.
+	ChangeStoreBlobs
+	// ChangeDeleteBlobs releases Blobs.
+	ChangeDeleteBlobs
+	// ChangeCloseRange releases the blobs of Range that Blobs does not list, and refuses further ones.
+	ChangeCloseRange
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
@@ -84,6 +105,8 @@ const (
 	fieldRemovedAttributes
 	fieldPieces
 	fieldLock
+	fieldUsage
+	fieldSpread
 )
 
 var changeKinds = [...]struct {
@@ -119,6 +142,16 @@ var changeKinds = [...]struct {
 		name: "write-ranges", fields: fieldPath | fieldSource | fieldContent | fieldPieces | fieldAttributes, addsData: true,
 	},
 	ChangeCancelRequest: {name: "cancel-request", fields: fieldPath},
+
+	ChangeCorrectUsage:  {name: "correct-usage", fields: fieldUsage},
+	ChangeAddLocation:   {name: "add-location", fields: fieldSpread},
+	ChangeReserveRange:  {name: "reserve-range", fields: fieldSpread, addsData: true},
+	ChangeSealRange:     {name: "seal-range", fields: fieldSpread},
+	ChangeFinishRelease: {name: "finish-release", fields: fieldSpread},
+	ChangeSetOwner:      {name: "set-owner", fields: fieldSpread},
+	ChangeStoreBlobs:    {name: "store-blobs", fields: fieldSpread | fieldContent, addsData: true},
+	ChangeDeleteBlobs:   {name: "delete-blobs", fields: fieldSpread},
+	ChangeCloseRange:    {name: "close-range", fields: fieldSpread},
 }
 
 func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }
@@ -155,7 +188,7 @@ func (t *Content) Code(c *codec.Codec) {
 	fields.End()
 	codec.Int(c, &t.Size)
 	t.ETag.Code(c)
-	codeBoundedSlice(c, &t.Staged, MaxExtents, (*Blob).Code, func(*Blob) int { return blobEncodedSize })
+	codeBoundedSlice(c, &t.Staged, MaxExtents, (*Blob).Code, (*Blob).getEncodedSize)
 	if t.IsInline() {
 		t.Inline.Code(c)
 	}
@@ -220,7 +253,9 @@ type Change struct {
 	// RetentionVersion, unless nil, is the version whose retention gave the horizon of a ChangePrune. See Operation.MarkExpiry.
 	RetentionVersion *uint64
 	// Prune, unless nil, limits a ChangePrune.
-	Prune *PruneOptions
+	Prune  *PruneOptions
+	Usage  *Usage
+	Spread *SpreadChange
 	// RemovedAttributes lists keys.
 	RemovedAttributes []string
 }
@@ -258,6 +293,8 @@ func (h *Change) codeTaggedFields(c *codec.Codec) {
 		codec.Optional(c, &h.RetentionVersion, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
 	})
 	fields.CodeField(6, h.Prune != nil, func() { codec.Optional(c, &h.Prune, (*PruneOptions).Code) })
+	fields.CodeField(7, h.Usage != nil, func() { codec.Optional(c, &h.Usage, (*Usage).Code) })
+	fields.CodeField(8, h.Spread != nil, func() { codec.Optional(c, &h.Spread, (*SpreadChange).Code) })
 	fields.CodeFlag(10, &h.IsAppend)
 	fields.End()
 }
@@ -305,6 +342,7 @@ func (h *Change) codeUploadFields(c *codec.Codec) {
 // Upper bounds of encoded sizes, for values that are within the limits.
 const (
 	blobEncodedSize   = 25
+	usageEncodedSize  = 36
 	partEncodedSize   = 26
 	changeEncodedSize = 52
 	uploadEncodedSize = 21
@@ -317,7 +355,7 @@ func getEncodedKeySize(key *string) int { return 3 + len(*key) }
 
 func (h *Change) getEncodedSize() int {
 	size := changeEncodedSize + len(h.Path) + len(h.Source) + sumSizes(h.Attributes, (*Attribute).getEncodedSize) +
-		blobEncodedSize*len(h.Content.Staged) + partEncodedSize*len(h.Parts) + pieceEncodedSize*len(h.Pieces) + h.Lock.getEncodedSize()
+		sumSizes(h.Content.Staged, (*Blob).getEncodedSize) + partEncodedSize*len(h.Parts) + pieceEncodedSize*len(h.Pieces) + h.Lock.getEncodedSize()
 	if h.Kind.hasField(fieldUpload) {
 		size += uploadEncodedSize
 	}
@@ -327,7 +365,11 @@ func (h *Change) getEncodedSize() int {
 	if h.FileID != 0 || h.IsAppend || h.RetentionVersion != nil {
 		size += taggedEncodedSize
 	}
-	return size + h.Prune.getEncodedSize() + sumSizes(h.RemovedAttributes, getEncodedKeySize)
+	if h.Usage != nil {
+		size += usageEncodedSize
+	}
+	size += h.Prune.getEncodedSize() + h.Spread.getEncodedSize()
+	return size + sumSizes(h.RemovedAttributes, getEncodedKeySize)
 }
 
 func (h *Change) hasInlineBlob() bool { return h.Kind.hasField(fieldContent) && h.Content.IsInline() }

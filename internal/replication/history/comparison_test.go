@@ -64,6 +64,7 @@ func compareBatch(t *testing.T, g *generator, parent comparedVersion) comparedVe
 	require.EqualValues(t, len(child.model.files), child.state.FileCount)
 	require.EqualValues(t, len(child.model.uploads), child.state.UploadCount)
 	compareBlobs(t, batch, parent, child)
+	require.Zero(t, ComputeUsageCorrection(child.reader, testAllocation, &child.state))
 
 	queries := []Query{{Kind: QueryList}, {Kind: QueryList, AtVersion: true, Version: child.state.Horizon}}
 	for range 6 {

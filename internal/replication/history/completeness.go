@@ -26,6 +26,7 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 		checkCount("path chunks", records.chunkCount, records.expectedChunkCount),
 		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount+int64(state.KeptFileCount)),
 		checkCount("index keys of kept files", countKeys(reader, keys.makeKeptPrefix("")), int64(state.KeptFileCount)),
+		checkSpreadCounts(reader, keys, &state.Spread),
 		checkCount("uploads", countKeys(reader, keys.makeUploadPrefix("")), state.UploadCount),
 		checkCount("bytes of parts", references.partBytes, state.UploadBytes),
 		checkCount("records of staged blobs", references.recordedCount, references.stagedCount),

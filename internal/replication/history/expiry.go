@@ -6,6 +6,7 @@ import (
 )
 
 // FindIdleUpload returns the change that aborts an upload which has not changed above version, unless it changes first.
+// Without one, it returns the change that seals a range of that age.
 func FindIdleUpload(reader kv.Reader, allocation cluster.AllocationID, version uint64) (Change, bool) {
 	keys := keyBuilder{allocation}
 	for key, value := range kv.ScanPrefix(reader, keys.makeUploadPrefix("")) {
@@ -15,5 +16,5 @@ func FindIdleUpload(reader kv.Reader, allocation cluster.AllocationID, version u
 			return Change{Kind: ChangeAbortUpload, Path: path, Upload: upload, Version: version}, true
 		}
 	}
-	return Change{}, false
+	return findIdleRange(reader, keys, version)
 }

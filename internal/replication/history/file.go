@@ -17,11 +17,16 @@ import (
 type Blob struct {
 	ID   cluster.UniqueID
 	Size int64
+	// Location is the data allocation that holds the fragments. It is zero for the allocation that names the blob.
+	Location cluster.AllocationID
 }
 
 // Code implements codec.Value.
 func (b *Blob) Code(c *codec.Codec) {
 	b.ID.Code(c)
+	fields := c.BeginTagged()
+	fields.CodeField(1, b.IsRemote(), func() { b.Location.Code(c) })
+	fields.End()
 	codec.Int(c, &b.Size)
 }
 
@@ -69,7 +74,7 @@ func (e *Extent) clipToRange(offset, length *int64) bool {
 }
 
 func (e *Extent) isInlineBlob() bool {
-	return *e == makeWholeExtent(e.Blob) && erasure.IsInlineSize(e.Length)
+	return *e == makeWholeExtent(e.Blob) && erasure.IsInlineSize(e.Length) && !e.Blob.IsRemote()
 }
 
 // ETag identifies a file's content as S3 does.

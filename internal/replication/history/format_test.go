@@ -62,7 +62,7 @@ func TestFormatOfEachChangeKind(t *testing.T) {
 	etag, attributes := ETag{MD5: [16]byte{1, 2, 3}}, []Attribute{{"key", "value"}}
 	inline := Content{Size: 100, ETag: etag, Inline: cluster.UniqueID{Origin: 1<<63 | 5, Sequence: 1}}
 	makeStaged := func(sequence uint64) Content {
-		return Content{Size: 6 << 20, ETag: etag, Staged: []Blob{{cluster.UniqueID{Origin: 5, Sequence: sequence}, 6 << 20}}}
+		return Content{Size: 6 << 20, ETag: etag, Staged: []Blob{{ID: cluster.UniqueID{Origin: 5, Sequence: sequence}, Size: 6 << 20}}}
 	}
 	upload, otherUpload := cluster.UniqueID{Origin: 6, Sequence: 1}, cluster.UniqueID{Origin: 6, Sequence: 2}
 	var longPuts []Change

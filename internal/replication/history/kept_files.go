@@ -62,7 +62,7 @@ func parseSupersedingVersion(key []byte) uint64 {
 
 // keepFile indexes the file that version superseded at path.
 func (a *applier) keepFile(path string, version uint64) {
-	a.setValue(a.keys.makeKeptKey(path, version), []byte{0})
+	a.setValue(a.keys.makeKeptKey(path, version), presenceValue)
 	a.state.KeptFileCount++
 }
 

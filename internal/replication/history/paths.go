@@ -67,6 +67,7 @@ func (a *applier) supersedeFile(path string, file *File) (pruneWork int) {
 	key, value := a.keys.makeOldFileKey(path, a.version), encodeFile(file)
 	a.setValue(key, value)
 	a.state.LastSupersedeVersion = a.version
+	a.countRetainedBytes(file.Size)
 	return len(key) + len(value) + 2*keyWork*(1+len(file.Extents))
 }
 

@@ -107,6 +107,7 @@ func (a *applier) releaseOldFile(path string, version uint64) {
 		panic(fmt.Errorf("%w: allocation %s lacks a file that version %d superseded", errKeyAbsent, a.keys.allocation, version))
 	}
 	a.releaseExtents(file.Extents)
+	a.countRetainedBytes(-file.Size)
 	a.setValue(key, nil)
 	a.keepTombstone(path, version)
 }
@@ -120,7 +121,7 @@ func (a *applier) applyDeleteAllocation(change *Change) Status {
 	}
 	*state = State{
 		Format: state.Format, Head: state.Head, Digest: state.Digest, Time: state.Time, Deleted: true,
-		Horizon: a.version, HorizonTime: state.Time, PrunedVersion: getPrunableVersion(a.version),
+		Horizon: a.version, HorizonTime: state.Time, PrunedVersion: getPrunableVersion(a.version), Spread: SpreadState{Owner: state.Spread.Owner},
 	}
 	return StatusOK
 }

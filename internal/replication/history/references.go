@@ -24,9 +24,9 @@ type Reference struct {
 	Kind ReferenceKind
 	// Key is valid for one step of the iteration.
 	Key []byte
-	// Extents omits the holes, which Size includes.
-	Extents []Extent
-	Size    int64
+	// Extents has those of local blobs, and RemoteExtents those in data allocations. Size also includes the holes.
+	Extents, RemoteExtents []Extent
+	Size                   int64
 	// Version is that of the write.
 	Version uint64
 }
@@ -58,7 +58,9 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 			}
 			for key, value := range kv.ScanRange(reader, lower, kv.GetPrefixEnd(prefixes[kind])) {
 				file := decodeFile(value)
-				if !yield(Reference{Kind: kinds[kind], Key: key, Extents: omitHoles(file.Extents), Size: file.Size, Version: file.Version}) {
+				reference := Reference{Kind: kinds[kind], Key: key, Size: file.Size, Version: file.Version}
+				reference.Extents, reference.RemoteExtents = splitExtents(file.Extents)
+				if !yield(reference) {
 					return
 				}
 			}
@@ -72,12 +74,26 @@ func HasReference(reader kv.Reader, key []byte, blob Blob) bool {
 	return file != nil && slices.ContainsFunc(file.Extents, func(extent Extent) bool { return extent.Blob == blob })
 }
 
-// GetSupersededExtents returns the extents of the file that write retains as an earlier version, or nil for any other write.
+// GetSupersededExtents returns the local extents of the file that write retains as an earlier version, or nil for any other write.
 func GetSupersededExtents(write kv.Mutation) []Extent {
 	if write.Value == nil || kv.Space(write.Key[0]) != kv.SpaceOld || write.Key[kv.PrefixLength] != tagOldFile {
 		return nil
 	}
-	return omitHoles(decodeFile(write.Value).Extents)
+	local, _ := splitExtents(decodeFile(write.Value).Extents)
+	return local
+}
+
+// splitExtents omits the holes, and reuses the memory of extents.
+func splitExtents(extents []Extent) (local, remote []Extent) {
+	local = extents[:0]
+	for _, extent := range extents {
+		if extent.Blob.IsRemote() {
+			remote = append(remote, extent)
+		} else if !extent.IsHole() {
+			local = append(local, extent)
+		}
+	}
+	return local, remote
 }
 
 // IsBlobShared reports whether more than one extent refers to blob.

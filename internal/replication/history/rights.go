@@ -19,6 +19,8 @@ func (r Rights) Permits(operation *Operation) bool {
 		switch change := &operation.Changes[index]; change.Kind {
 		case ChangeSettings, ChangePrune, ChangeDeleteAllocation:
 			return false
+		case ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner, ChangeDeleteBlobs, ChangeCloseRange:
+			return false
 		case ChangeRestore, ChangeRestorePrefix:
 			if change.Version < r.OldestVersion {
 				return false

@@ -77,6 +77,8 @@ type State struct {
 	// FileCount and FileBytes cover current files; UploadCount and UploadBytes cover incomplete uploads.
 	FileCount, FileBytes     int64
 	UploadCount, UploadBytes int64
+	Usage                    Usage
+	Spread                   SpreadState
 }
 
 // Code implements codec.Value.
@@ -90,6 +92,8 @@ func (s *State) Code(c *codec.Codec) {
 	fields.CodeUint(8, &s.SummaryCount)
 	fields.CodeUint(9, &s.SummarizedResultCount)
 	fields.CodeUint(12, &s.KeptFileCount)
+	fields.CodeField(13, s.Usage != Usage{}, func() { s.Usage.Code(c) })
+	fields.CodeField(14, s.Spread != SpreadState{}, func() { s.Spread.Code(c) })
 	fields.End()
 	codec.Int(c, &s.Time)
 	c.Bool(&s.Deleted)

@@ -101,7 +101,7 @@ func TestListUploadsInPages(t *testing.T) {
 }
 
 func TestSliceExtents(t *testing.T) {
-	first, second := Blob{makeID(1), 10}, Blob{makeID(2), 10}
+	first, second := Blob{ID: makeID(1), Size: 10}, Blob{ID: makeID(2), Size: 10}
 	extents := []Extent{{first, 2, 5}, {second, 0, 10}}
 	require.Equal(t, extents, SliceExtents(extents, 0, 15))
 	require.Equal(t, []Extent{{first, 6, 1}, {second, 0, 2}}, SliceExtents(extents, 4, 3))

@@ -129,6 +129,12 @@ func (h *Change) validateField(field fieldSet) error {
 			return fmt.Errorf("blob %s is inline", h.Blob)
 		}
 		return validateID("blob", h.Blob)
+	case fieldUsage:
+		if h.Usage == nil {
+			return errors.New("usage is absent")
+		}
+	case fieldSpread:
+		return h.Spread.validate(h.Kind)
 	case fieldSettings:
 		return h.Settings.validate()
 	case fieldFlags, fieldVersion, fieldWorkLimit:

@@ -16,7 +16,7 @@ type StripeInventory struct {
 	slot       cluster.Slot
 	committed  uint64
 	// isComplete means that the member has every fragment that its committed history names.
-	isComplete, isDeleted bool
+	isComplete, isDeleted, isDataAllocation bool
 	// SyncPosition must be durable before the reply is sent.
 	SyncPosition kv.Position
 }
@@ -33,7 +33,8 @@ func (r *Replica) OpenInventory(source kv.Store) *StripeInventory {
 	}
 	return &StripeInventory{
 		source: source, snapshot: source.NewSnapshot(), allocation: r.allocation, slot: r.header.Slot, committed: r.GetCommitted().Version,
-		isComplete: r.header.MissingFragments == 0 && !r.isTruncated, isDeleted: r.header.State.Deleted, SyncPosition: r.syncPosition,
+		isDataAllocation: r.header.State.IsDataAllocation(),
+		isComplete:       r.header.MissingFragments == 0 && !r.isTruncated, isDeleted: r.header.State.Deleted, SyncPosition: r.syncPosition,
 	}
 }
 
@@ -44,6 +45,7 @@ func (i *StripeInventory) Close() { i.snapshot.Close() }
 //
 // The stripes of a released blob or a deleted allocation count as held. No operation can
 // make them current, so the write gets its proper result from the history, and nothing is rebuilt.
+// In a data allocation they are absent, because its history does not decide the owner's write.
 func (i *StripeInventory) CheckStripes(request *wire.CheckStripes) *wire.CheckStripesReply {
 	reply := &wire.CheckStripesReply{Held: make([]byte, (request.CountItems()+7)/8)}
 	if len(request.Ranges) == 0 && i.isComplete && i.committed >= request.Decided.Version {
@@ -55,7 +57,7 @@ func (i *StripeInventory) CheckStripes(request *wire.CheckStripes) *wire.CheckSt
 	}
 	for _, stripes := range request.Ranges {
 		heldCount := markStripes(reply, firstItem, stripes)
-		if heldCount < stripes.Count && i.isReleased(stripes.Blob.ID) {
+		if heldCount < stripes.Count && !i.isDataAllocation && i.isReleased(stripes.Blob.ID) {
 			for offset := range int(stripes.Count) {
 				reply.MarkHeld(firstItem + offset)
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -13,6 +14,8 @@ type client struct {
 	*process
 	model       *allocationModel
 	coordinator *coordinator.Coordinator
+	// reservation is the last that the client has committed, or nil.
+	reservation *staging.Reservation
 	// pendingCount counts the writes and reads that have not returned.
 	pendingCount int
 }

@@ -63,7 +63,7 @@ func (t *stripeModel) lacksSuccessorQuorum() bool {
 func (m *allocationModel) hasStripe(file *history.File, matches func(*stripeModel) bool) bool {
 	for _, extent := range file.Extents {
 		for stripe := erasure.GetStripeIndex(extent.Offset); stripe < erasure.CountStripes(extent.Offset+extent.Length); stripe++ {
-			if !extent.IsHole() && matches(m.getStripe(extent.Blob.ID, stripe)) {
+			if !extent.IsHole() && matches(m.sim.getModel(extent.Blob.GetAllocation(m.id)).getStripe(extent.Blob.ID, stripe)) {
 				return true
 			}
 		}

@@ -166,7 +166,7 @@ func (m *allocationModel) countHoldersAfterLastAttempt(e *contentEvidence, exten
 // listAnsweredChecks returns those that the origin has sent since the last attempt.
 func (m *allocationModel) listAnsweredChecks(e *contentEvidence) (checks []stripeCheck) {
 	for _, check := range e.origin.stripeChecks[e.nextCheck:] {
-		if check.reply != nil && check.request.Allocation == m.id {
+		if check.reply != nil {
 			checks = append(checks, *check)
 		}
 	}
@@ -186,11 +186,15 @@ func (m *allocationModel) isConfirmedByOverlap(o *operation, id cluster.UniqueID
 func (m *allocationModel) countFewestHolders(checks []stripeCheck, epoch cluster.Epoch, extents []history.Extent) int {
 	fewest := math.MaxInt
 	for _, extent := range extents {
+		if extent.Blob.IsRemote() {
+			fewest = min(fewest, m.sim.countRemoteHolders(checks, []history.Extent{extent}))
+			continue
+		}
 		for stripe := erasure.GetStripeIndex(extent.Offset); stripe < erasure.CountStripes(extent.Offset+extent.Length); stripe++ {
 			var holders cluster.SlotSet
 			for _, check := range checks {
 				slot, isMember := m.group.epochs[epoch].FindSlot(check.member)
-				if isMember && check.request.Epoch == epoch && m.isStripeConfirmed(&check, extent.Blob.ID, stripe) {
+				if isMember && check.request.Allocation == m.id && check.request.Epoch == epoch && m.isStripeConfirmed(&check, extent.Blob.ID, stripe) {
 					holders.Add(slot)
 				}
 			}

@@ -51,7 +51,11 @@ func (g *placementGroup) findDivergence() error {
 				return fmt.Errorf("%s, allocation %v: %w", g.getMember(slot).process.name, model.id, err)
 			}
 		}
-		if err := cmp.Or(g.compareFragments(model), model.findNeedlessKeptFile()); err != nil {
+		err := g.compareFragments(model)
+		if len(model.locations) == 0 {
+			err = cmp.Or(err, model.findNeedlessKeptFile())
+		}
+		if err != nil {
 			return fmt.Errorf("allocation %v: %w", model.id, err)
 		}
 	}

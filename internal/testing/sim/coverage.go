@@ -131,6 +131,10 @@ const (
 	// The marks from here on need several groups.
 	markDiskOfSeveralGroupsLost
 	markNodeOfAnotherGroupJoined
+	markRemoteBlobDeleted
+	markAbandonedBlobDeleted
+	markLateBlobRefused
+	markDataAllocationDeleted
 	markCount
 )
 
@@ -251,6 +255,10 @@ var markNames = [markCount]string{
 	markRoutedRefusal:             "routed write refused in time with four members down",
 	markDiskOfSeveralGroupsLost:   "member of several groups loses its disk",
 	markNodeOfAnotherGroupJoined:  "node of another group gets a slot",
+	markRemoteBlobDeleted:         "data allocation deletes a released blob",
+	markAbandonedBlobDeleted:      "closed range deletes an unpublished blob",
+	markLateBlobRefused:           "data allocation refuses a late blob",
+	markDataAllocationDeleted:     "data allocation follows the deletion of its owner",
 }
 
 // Coverage counts how often schedules reached each branch of interest.

@@ -26,6 +26,9 @@ func (g *placementGroup) runFinalPhase() {
 	for _, other := range g.groups {
 		other.waitUntilConverged()
 	}
+	if owner := g.allocations[0]; len(owner.locations) > 0 {
+		owner.waitUntilCollected()
+	}
 	if g.isRouted && !g.getGroup().IsHandingOver() {
 		g.checkRoutedAvailability()
 		g.stopFaults()

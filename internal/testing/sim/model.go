@@ -27,6 +27,10 @@ type allocationModel struct {
 	store   *memstore.Store
 	machine *history.Machine
 
+	// owner is nil except for a data allocation. locations has the data allocations of an owner.
+	owner     *allocationModel
+	locations []*allocationModel
+
 	// versions[v] is the state at version v. It includes batches whose quorum has
 	// replied, even if the replies are lost: their coordinator could have acknowledged them.
 	versions []modelVersion
@@ -159,6 +163,7 @@ func (m *allocationModel) applyBatch(batch *history.SealedBatch) {
 	if s.trace != nil {
 		s.logf("decided: %v version %d, %.8s, results %v", m.id, batch.Version, batch.Hash, listStatuses(effects.Outcome.Results))
 	}
+	m.checkRemoteBlobs(batch, effects)
 	for _, blob := range effects.Named {
 		m.checkNamedBlob(blob, batch)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -70,9 +71,9 @@ func (s *simulation) drawProfile() profile {
 // step is one kind of action of the scheduler. Unless isRequired, a schedule may leave it out.
 type step struct {
 	// focusedWeight replaces weight in a focused schedule.
-	weight, focusedWeight    int
-	isRequired, needsRouters bool
-	run                      func(*placementGroup)
+	weight, focusedWeight                 int
+	isRequired, needsRouters, needsGroups bool
+	run                                   func(*placementGroup)
 }
 
 var steps = []step{
@@ -100,6 +101,8 @@ var steps = []step{
 	{weight: 3, run: (*placementGroup).jumpClock},
 	{weight: 25, focusedWeight: 15, needsRouters: true, run: (*placementGroup).injectGatewayFault},
 	{weight: 6, focusedWeight: 3, needsRouters: true, run: (*placementGroup).pauseOriginDuringLongHistory},
+	{weight: 60, focusedWeight: 30, isRequired: true, needsGroups: true, run: (*placementGroup).startSpreadWrite},
+	{weight: 3, needsGroups: true, run: (*placementGroup).isolateGroup},
 }
 
 // runFaultPhase runs random steps. The time between two ranges from less than a message delay to more than a timeout.
@@ -117,7 +120,7 @@ func (s *simulation) runFaultPhase() {
 		if s.profile.isFocused {
 			step.weight = step.focusedWeight
 		}
-		if s.isRouted || !step.needsRouters {
+		if (s.isRouted || !step.needsRouters) && (len(s.groups) > 1 || !step.needsGroups) {
 			totalWeight += step.weight * max(drawElement(s, 0, 0, 1, 1, 1, 3), countTrue(step.isRequired))
 		}
 		cumulativeWeights[i] = totalWeight
@@ -161,7 +164,8 @@ func (g *placementGroup) drawClient() *client {
 	if g.isRouted && !g.drawChance(8) {
 		newClient = g.newOrigin
 	}
-	c := newClient(drawElement(g.simulation, g.models...))
+	model := drawElement(g.simulation, g.models...)
+	c := newClient(cmp.Or(model.owner, model))
 	if c.home.IsZero() && len(g.epochs) > 2 && g.drawChance(3) {
 		c.groups[g.id-1] = drawElement(g.simulation, g.epochs[1:]...)
 		g.freezeMap(c.process)

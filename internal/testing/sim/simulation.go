@@ -69,6 +69,9 @@ func Run(seed uint64, groupCount int, coverage *Coverage, trace io.Writer) error
 		if s.isRouted {
 			s.startGateways(drawElement(s, 0, 1, 2, 3, 3, 5))
 		}
+		if groupCount > 1 && !s.drawChance(4) {
+			s.addDataAllocations()
+		}
 		s.runFaultPhase()
 		s.drawGroup().runFinalPhase()
 	})

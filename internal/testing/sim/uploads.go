@@ -63,10 +63,15 @@ func (g *placementGroup) replaceConfirmedHolders() {
 
 // stageContent uploads content for change. If that succeeds, it passes commit the operation.
 func (c *client) stageContent(change history.Change, content []byte, commit func(*operation)) {
+	c.drawPlacement(func(placement staging.Placement) { c.stagePlacedContent(change, content, placement, commit) })
+}
+
+func (c *client) stagePlacedContent(change history.Change, content []byte, placement staging.Placement, commit func(*operation)) {
 	s := c.sim
 	setContent(&change, content)
 	s.logf("%s uploads %d bytes", c.name, len(content))
 	upload := c.stager.StartUpload(c.model.id, drawElement[uint32](s, 1, 3, staging.MaxBlobStripes), new(deadline.Deadline))
+	upload.Placement = placement
 	u := &streamedUpload{client: c, upload: upload, unsent: content}
 	u.maxInputDelay = drawElement(s, 0, 0, 0, 0, 0, time.Millisecond, 20*time.Millisecond, 500*time.Millisecond)
 	u.done = func(err error) {
@@ -87,7 +92,7 @@ func (c *client) stageContent(change history.Change, content []byte, commit func
 
 func (c *client) forgetBlobs(blobs []history.Blob) {
 	for _, blob := range blobs {
-		c.stager.ForgetBlob(c.model.id, blob.ID)
+		c.stager.ForgetBlob(blob.GetAllocation(c.model.id), blob.ID)
 	}
 }
 
@@ -106,7 +111,9 @@ func (u *streamedUpload) sendNextStripe() {
 			return
 		}
 		if stripe.Index == 0 {
-			c.model.getBlob(stripe.Blob).isStaged = true
+			for _, model := range append([]*allocationModel{c.model}, c.model.locations...) {
+				model.getBlob(stripe.Blob).isStaged = true
+			}
 			c.model.stagedBlobs = append(c.model.stagedBlobs, stripe.Blob)
 		}
 		// The stripes are encoded in parallel, so they may be sent in any order.
@@ -182,6 +189,9 @@ func (r *contentRouter) GetCoordinator(cluster.AllocationID) *coordinator.Coordi
 
 // Commit makes a single attempt if the client has no router, and may delay it after the confirmation.
 func (r *contentRouter) Commit(write router.Write, done func(history.Result, error)) (cancel func(error)) {
+	if write.Allocation != r.client.model.id {
+		return r.client.commitInDataAllocation(write, done)
+	}
 	c, o := r.client, new(*r.template)
 	o.submission = write.Submission
 	o.submission.Operation.ID = c.env.IDs.NewID()

@@ -1,0 +1,72 @@
+package history
+
+import (
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// Usage counts the bytes of content, before erasure coding.
+type Usage struct {
+	// StoredBytes covers each blob in the allocation's own group once, however many files, versions and parts share it.
+	StoredBytes int64
+	// RemoteBytes is StoredBytes for the blobs in data allocations.
+	RemoteBytes int64
+	// RetainedBytes is the sum of the sizes of the earlier versions.
+	RetainedBytes int64
+	// IsCounted is false while the counts omit what batches before format 3 have stored. They may then be negative.
+	IsCounted bool
+}
+
+// Code implements codec.Value.
+func (u *Usage) Code(c *codec.Codec) {
+	codec.Int(c, &u.StoredBytes)
+	codec.Int(c, &u.RemoteBytes)
+	codec.Int(c, &u.RetainedBytes)
+	c.Bool(&u.IsCounted)
+}
+
+// countBlob adds blob to the usage with sign, which is 1 or -1.
+func (a *applier) countBlob(blob Blob, sign int64) {
+	switch {
+	case a.isLegacy():
+	case blob.IsRemote():
+		a.state.Usage.RemoteBytes += sign * blob.Size
+	default:
+		a.state.Usage.StoredBytes += sign * blob.Size
+	}
+}
+
+func (a *applier) countRetainedBytes(difference int64) {
+	if !a.isLegacy() {
+		a.state.Usage.RetainedBytes += difference
+	}
+}
+
+// applyCorrectUsage applies only the first correction. What the counts omit is constant, so each member computes the same at any version.
+func (a *applier) applyCorrectUsage(change *Change) Status {
+	if usage := &a.state.Usage; !usage.IsCounted {
+		usage.StoredBytes += change.Usage.StoredBytes
+		usage.RetainedBytes += change.Usage.RetainedBytes
+		usage.IsCounted = true
+	}
+	return StatusOK
+}
+
+// ComputeUsageCorrection returns what the usage in state omits. It reads all references of the allocation.
+func ComputeUsageCorrection(reader kv.Reader, allocation cluster.AllocationID, state *State) Usage {
+	correction := Usage{StoredBytes: -state.Usage.StoredBytes, RetainedBytes: -state.Usage.RetainedBytes}
+	isCounted := map[cluster.UniqueID]bool{}
+	for reference := range ScanReferences(reader, allocation, nil) {
+		if reference.Kind == ReferenceSuperseded {
+			correction.RetainedBytes += reference.Size
+		}
+		for _, extent := range reference.Extents {
+			if !isCounted[extent.Blob.ID] {
+				isCounted[extent.Blob.ID] = true
+				correction.StoredBytes += extent.Blob.Size
+			}
+		}
+	}
+	return correction
+}
