@@ -77,6 +77,7 @@ func (h *handler) serveRequest(r *request) error {
 		return err
 	}
 	if err := h.authenticateRequest(r); err != nil {
+		r.MarkUnauthenticated()
 		return err
 	}
 	if err := h.refuseAmbiguousHost(r); err != nil {

@@ -158,7 +158,7 @@ func (c *connection) serveRequest(ctx context.Context) bool {
 }
 
 func (c *connection) refuseRequest(refusal *requestError) {
-	c.request = Request{isLast: true}
+	c.request = Request{isLast: true, isUnauthenticated: true}
 	c.response.reset()
 	if c.server.AddRefusalHeaders != nil {
 		c.server.AddRefusalHeaders(&c.response)
@@ -186,7 +186,7 @@ func (c *connection) lingerBeforeClose() {
 		if count == 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.server.isClosing.Load() {
 			return
 		}
-		if stepSize += count; stepSize >= maxStepSize {
+		if stepSize += count; stepSize >= maxStepSize && !c.request.isUnauthenticated {
 			stepStart, stepSize = time.Now(), 0
 		}
 	}

@@ -94,3 +94,16 @@ func TestRefusedRequestEndsIfItsBodyStalls(t *testing.T) {
 		return err != nil
 	}, 30*time.Second, 10*time.Millisecond)
 }
+
+func TestUnauthenticatedCallerCannotKeepItsConnection(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(config *Config) { config.StallTimeout = lingerTimeout })
+	require.True(t, server.sendOnNewConnection(formatPut("unauthenticated", "Content-Length: 0", "")).requireStatus(http.StatusOK))
+	c := server.sendOnNewConnection(formatPut("unauthenticated", "Content-Length: 900000000", ""))
+	require.True(t, c.requireStatus(http.StatusOK))
+	require.NoError(t, c.socket.SetDeadline(time.Time{}))
+	require.Eventually(t, func() bool {
+		_, err := c.socket.Write(make([]byte, maxStepSize))
+		return err != nil
+	}, 30*time.Second, 10*time.Millisecond)
+}

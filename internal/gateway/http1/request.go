@@ -41,7 +41,11 @@ type Request struct {
 
 	socket                            *socket
 	isLast, isLegacy, expectsContinue bool
+	isUnauthenticated                 bool
 }
+
+// MarkUnauthenticated ends the connection within about Config.StallTimeout of the response, whatever the peer sends.
+func (r *Request) MarkUnauthenticated() { r.isLast, r.isUnauthenticated = true, true }
 
 // HasPeerClosed reports whether the client has closed the connection, or its own output.
 func (r *Request) HasPeerClosed() bool { return r.socket != nil && r.socket.HasPeerClosed() }

@@ -24,6 +24,9 @@ func serveEcho(_ context.Context, request *Request, response *Response) {
 	switch request.RawQuery {
 	case "ignore":
 		return
+	case "unauthenticated":
+		request.MarkUnauthenticated()
+		return
 	case "panic":
 		panic("test")
 	}
