@@ -158,8 +158,11 @@ func (s *session) attachEntry(ctx context.Context, file *plan.File) error {
 func (s *session) resolveIntents(files []*plan.File, scanned *scan.Result) {
 	abandoned := map[string][]string{}
 	for index, file := range files {
-		if directory, name := path.Split(file.LocalPath); file.Intent.IsDownload && !s.options.IsDryRun {
-			abandoned[directory] = append(abandoned[directory], name)
+		if file.Intent.IsDownload && !s.options.IsDryRun {
+			for ancestor := range plan.IterateParents(file.Name + "/") { // A type change stages the file beside one of them.
+				directory, name := path.Split(s.GetLocalPath(ancestor))
+				abandoned[directory] = append(abandoned[directory], name)
+			}
 		}
 		if scanned.IsDestinationEmpty {
 			file.Entry = plan.Entry{} // The tree was deleted or moved as a whole, so this command starts a new one.

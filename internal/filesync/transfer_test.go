@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -139,6 +141,33 @@ func TestTransfersOfAnUnprivilegedAccount(t *testing.T) {
 	require.NoFileExists(t, second+"approved/a")
 	require.FileExists(t, second+"approved/inner")
 	requireReadOnly("", "approved")
+}
+
+// A copy of the working copy during a download has the state that a kill leaves.
+func TestStagedFileOfAKilledTypeChangeIsRemoved(t *testing.T) {
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	root, killed := t.TempDir(), t.TempDir()+"/copy"
+	fetchTree := func(directory string, onReport func()) {
+		_, err := runTransfer(t.Context(), f.Allocation, directory, "",
+			Options{IsRecursive: true, Progress: &testProgress{t.Logf, onReport, func() {}}})
+		require.NoError(t, err)
+	}
+	listTemporaries := func() []string {
+		paths, err := filepath.Glob(killed + "/.ostraka-*")
+		require.NoError(t, err)
+		return paths
+	}
+	f.PutFile("shot", []byte("file"))
+	fetchTree(root, func() {})
+	_, err := f.Delete(t.Context(), "shot", client.DeleteOptions{})
+	require.NoError(t, err)
+	f.PutFile("shot/frames/1", []byte("frame"))
+	fetchTree(root, sync.OnceFunc(func() { err = exec.Command("cp", "-Rp", root, killed).Run() }))
+	require.NoError(t, err)
+	require.Len(t, listTemporaries(), 1)
+	fetchTree(killed, func() {})
+	require.Empty(t, listTemporaries())
+	require.FileExists(t, killed+"/shot/frames/1")
 }
 
 // The kernel does not show the writers of another account's file.

@@ -35,7 +35,7 @@ func (d *Download) stageReplacements(ctx context.Context, files []*plan.File) er
 	for _, staged := range d.staged {
 		if !d.Group.startWithinBudget(staged.Stored.Size, func() {
 			if err := d.downloadFile(ctx, staged.File, staged.ReplacedName, func(target *localfs.Target, content localfs.Content) (err error) {
-				target.Name = "" // It replaces no file of its type.
+				target.Name = localfs.MakeStagingName(path.Base(staged.ReplacedName))
 				staged.temporary, err = target.WriteTemporary(content)
 				return err
 			}); err != nil {

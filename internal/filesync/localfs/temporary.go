@@ -28,11 +28,14 @@ func makeTemporaryPrefix(name string) string {
 	return ".ostraka-" + base32.StdEncoding.EncodeToString(hash[:10])
 }
 
+// MakeStagingName returns an unused Target.Name for the downloads that replace name by another file type.
+func MakeStagingName(name string) string { return makeTemporaryPrefix(name) }
+
 // RemoveTemporaries removes what killed downloads of names have left in directory. A file that remains only takes space.
 func RemoveTemporaries(directory string, names []string) {
 	isAbandoned := map[string]bool{}
 	for _, name := range names {
-		isAbandoned[makeTemporaryPrefix(name)] = true
+		isAbandoned[makeTemporaryPrefix(name)], isAbandoned[makeTemporaryPrefix(MakeStagingName(name))] = true, true
 	}
 	children, _ := os.ReadDir(directory)
 	for _, child := range children {
