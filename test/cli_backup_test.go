@@ -422,12 +422,13 @@ func checkBackupCopiedOverFilesRevertsNothing(p *copyPair) {
 
 // No transfer has recorded the content that the backup has.
 func checkBackupOfADraftRevertsNothing(p *copyPair) {
-	for index, restore := range []func(string){p.copyToSubdirectory, p.replaceSubdirectory} {
+	copyOverFiles := func(source string) { require.NoError(p, exec.Command("cp", "-p", source+"/c", p.first+"/sub").Run()) }
+	for index, restore := range []func(string){p.copyToSubdirectory, p.replaceSubdirectory, copyOverFiles} {
 		p.writeFile(p.first, "sub/c", fmt.Sprint("draft ", index))
 		backup := p.copySubdirectory(p.TempDir() + "/backup")
 		p.writeFile(p.first, "sub/c", fmt.Sprint("final ", index))
 		if p.put(0, p.first); index > 0 {
-			p.fetchStoredChanges("stored", "sub/c", "sub/new")
+			p.fetchStoredChanges(fmt.Sprint("stored ", index), "sub/c", "sub/new")
 		}
 		restore(backup)
 		p.requireLastingConflict()

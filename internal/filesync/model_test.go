@@ -145,6 +145,10 @@ func (m *model) cloneTree(tree *modelTree, path string, keepsTimes bool) *modelT
 
 func (t *modelTree) markRestored(directory string) {
 	t.hasUnseenRestore = true
+	t.markUncertain(directory)
+}
+
+func (t *modelTree) markUncertain(directory string) {
 	for _, name := range listNames(directory) {
 		t.isUncertain[name] = true
 	}
@@ -228,6 +232,13 @@ func (m *model) runCommand(index int, c command) int {
 	m.logStep("copy %d: %+v", index, c)
 	tree := m.copies[index]
 	oldLocal, oldStored := m.readLocal(tree), m.stored
+	for name, content := range oldLocal {
+		// An edit that a touch has moved to the past equals a draft from a backup.
+		info, err := os.Stat(tree.path + "/" + name)
+		if err == nil && content != tree.synced[name] && info.ModTime().Before(time.Now().Add(-time.Hour)) {
+			tree.markUncertain(plan.GetParentName(name))
+		}
+	}
 	conflictCount := m.executeCommand(tree, c)
 	local, stored := m.readLocal(tree), m.readStored()
 	m.logStep("    local %v, stored %v", local, stored)

@@ -143,13 +143,13 @@ func TestTransfersOfAnUnprivilegedAccount(t *testing.T) {
 	requireReadOnly("", "approved")
 }
 
-// A copy of the working copy during a download has the state that a kill leaves.
+// A copy of the working copy during a download has the state that a kill leaves. Its new inodes need Force.
 func TestStagedFileOfAKilledTypeChangeIsRemoved(t *testing.T) {
 	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
 	root, killed := t.TempDir(), t.TempDir()+"/copy"
 	fetchTree := func(directory string, onReport func()) {
 		_, err := runTransfer(t.Context(), f.Allocation, directory, "",
-			Options{IsRecursive: true, Progress: &testProgress{t.Logf, onReport, func() {}}})
+			Options{Policy: plan.Policy{Force: true}, IsRecursive: true, Progress: &testProgress{t.Logf, onReport, func() {}}})
 		require.NoError(t, err)
 	}
 	listTemporaries := func() []string {

@@ -252,7 +252,7 @@ func (d *Download) newTarget(parent *os.Root, file *plan.File) *localfs.Target {
 func (d *Download) recordDownload(file *plan.File) {
 	switch {
 	case d.IsLocalEdit:
-		file.Intent = plan.Intent{}
+		file.Intent, file.IsFetched = plan.Intent{}, false // The user has chosen an older file over the fetched one.
 		file.AllowContent(file.Local.Digest)
 	case file.IsDeletion():
 		file.DeleteBase(false)

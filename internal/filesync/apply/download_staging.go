@@ -74,10 +74,10 @@ func (d *Download) publishStagedFile(staged *stagedFile) error {
 		return err
 	}
 	defer func() { _ = parent.Close() }()
-	if err := d.root.Rename(staged.getTemporaryPath(), path.Join(path.Dir(staged.Name), staged.temporary.Name)); err != nil {
+	temporary := &localfs.Temporary{Name: localfs.MakeTemporaryName(path.Base(staged.Name)), Local: staged.temporary.Local}
+	if err := d.root.Rename(staged.getTemporaryPath(), path.Join(path.Dir(staged.Name), temporary.Name)); err != nil {
 		return err
 	}
-	temporary := staged.temporary
 	staged.temporary = nil
 	if err := d.newTarget(parent, staged.File).PublishTemporary(temporary); err != nil {
 		return err

@@ -28,6 +28,9 @@ func makeTemporaryPrefix(name string) string {
 	return ".ostraka-" + base32.StdEncoding.EncodeToString(hash[:10])
 }
 
+// MakeTemporaryName returns a new name for a download of name.
+func MakeTemporaryName(name string) string { return makeTemporaryPrefix(name) + rand.Text() }
+
 // MakeStagingName returns an unused Target.Name for the downloads that replace name by another file type.
 func MakeStagingName(name string) string { return makeTemporaryPrefix(name) }
 
@@ -66,7 +69,7 @@ func (t *Target) WriteTemporary(content Content) (*Temporary, error) {
 	if err == nil && previous.IsDir() {
 		return nil, fmt.Errorf("%s %w", t.getPath(t.Name), ErrIsDirectory)
 	}
-	name, hash, write := makeTemporaryPrefix(t.Name)+rand.Text(), xxh3.New(), content.Write
+	name, hash, write := MakeTemporaryName(t.Name), xxh3.New(), content.Write
 	content.Write = func(output io.Writer) error { return write(io.MultiWriter(output, hash)) }
 	if content.Mode.Type() == fs.ModeSymlink {
 		err = t.writeLink(name, &content)

@@ -69,15 +69,16 @@ func markEarlierContent(files []*File, isGenerated func(*File) bool) {
 	}
 }
 
-// findOlderFiles returns the files of replaced directories that were saved before their Base, and so cannot derive from it.
-// A backup has them if it was taken between two transfers. A recorded file that was renamed is an edit.
+// findOlderFiles returns the files that were saved before their Base, and so cannot derive from it. A backup has them if it was
+// taken between two transfers. It is an edit to rename a recorded file, or to put an older one over an own upload in its directory.
 func findOlderFiles(files []*File) (older []*File) {
 	for _, f := range files {
-		if f.ReplacedParentCount == 0 || !f.hasChangedContent() || f.Comparison == ContentEqual {
+		if !f.hasChangedContent() || f.Comparison == ContentEqual {
 			continue
 		}
-		savedAt, base := f.Local.ModTime.GetTime(), &f.Base.Local
-		if savedAt.Before(time.Unix(0, base.ChangeTime)) && (f.IsFetched || savedAt.Before(base.ModTime.GetTime())) {
+		savedAt, base, isReplaced := f.Local.ModTime.GetTime(), &f.Base.Local, f.ReplacedParentCount > 0
+		hasOlderTime := (f.IsFetched || isReplaced) && savedAt.Before(base.ModTime.GetTime())
+		if savedAt.Before(time.Unix(0, base.ChangeTime)) && (hasOlderTime || (f.IsFetched && isReplaced)) {
 			older = append(older, f)
 		}
 	}
@@ -137,10 +138,10 @@ func (f *File) findEarlierBase() *EarlierBase {
 	return nil
 }
 
-// repeatsOwnUpload reports whether f, which has earlier content, was newly saved, and reverts only the uploads of this working copy.
+// repeatsOwnUpload reports whether f was newly saved with earlier content, and reverts only the uploads of this working copy.
 func (f *File) repeatsOwnUpload() bool {
 	earlier := f.findEarlierBase()
-	return !earlier.PrecedesFetch && !f.hasModTime(earlier.ModTime)
+	return earlier != nil && !earlier.PrecedesFetch && !f.hasModTime(earlier.ModTime)
 }
 
 func (f *File) hasChangedContent() bool {
