@@ -54,6 +54,12 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 	return base, err
 }
 
+// ReadVersionAt returns the version above which a change of path overlaps a write that began at startedAt.
+func (c Call) ReadVersionAt(ctx context.Context, path string, startedAt time.Time) (uint64, error) {
+	base, err := c.readBaseVersion(ctx, path, startedAt)
+	return base.found.Version, err
+}
+
 // BeginWrite returns a handle whose writes to path, or to any path if that is empty, count as having begun now.
 // The caller may then prepare them for any time without hiding a conflict.
 func (c Call) BeginWrite(ctx context.Context, path string) (_ *Handle, err error) {

@@ -180,13 +180,28 @@ func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse
 		return err
 	}
 	defer n.releaseLock()
-	var isLocal bool
-	if f.runLocked(func() { isLocal = n.changeAttributesLocally(sender, changes) }); isLocal {
+	var isLocal, isOpen bool
+	if f.runLocked(func() { isLocal, isOpen = n.changeAttributesLocally(sender, changes), len(n.handles) > 0 }); isLocal {
 		return nil
 	}
-	err := f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
+	err := f.commitAttributes(ctx, n, changes, isOpen)
+	if hasOtherAttributes(err) {
+		err = f.commitAttributes(ctx, n, changes, false)
+	}
+	if errors.Is(err, engine.ErrConditionFailed) {
+		return errOutdatedNode
+	}
+	return err
+}
+
+// commitAttributes stores changes. With isConditional, n then has all attributes of the new version, which spares a save one read.
+func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attributeChanges, isConditional bool) error {
+	return f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
 		if n.entry.isStored() {
 			m.AddCondition(stamp{fileID: n.entry.fileID}.makeCondition(n.getPath()))
+			if isConditional {
+				n.entry.requireSameAttributes(m, n.getPath())
+			}
 			m.AddChange(changes.makeChange(n.getPath()))
 		} else {
 			addMarker(m, n, changes.applyTo(nil))
@@ -196,12 +211,10 @@ func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse
 			n.entry.applyContentResult(result)
 		}
 		n.entry.attributes = changes.applyTo(n.entry.attributes)
-		n.entry.applyResult(result)
+		if n.entry.applyResult(result); isConditional {
+			n.entry.fileVersion = result.Version
+		}
 	})
-	if errors.Is(err, engine.ErrConditionFailed) {
-		return errOutdatedNode
-	}
-	return err
 }
 
 // changeAttributesLocally returns false if changes need a commit of their own. The caller holds both locks.
@@ -214,7 +227,7 @@ func (n *node) changeAttributesLocally(sender process, changes attributeChanges)
 		}
 		// This makes touch wait for the creation of its file.
 		if n.isUnpublished() {
-			e.writers[sender] = true
+			e.writers[sender.id] = true
 		}
 	case n.isUnlinked || n.isUnpublished() || n.getPath() == "":
 		n.entry.attributes = changes.applyTo(n.entry.attributes)

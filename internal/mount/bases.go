@@ -23,12 +23,17 @@ type pathBases struct {
 	processes []processBase
 	// oldestRead is the first version that was read since the last save or reported conflict, or zero.
 	oldestRead stamp
-	usedAt     uint64
+	// isRemoved means that this mount has removed oldestRead.
+	isRemoved bool
+	usedAt    uint64
 }
 
 type processBase struct {
 	process process
 	stamp   stamp
+	hasRead bool
+	// isRemoved means that the user of process has removed that version.
+	isRemoved bool
 }
 
 // findBase returns zero if any version may be replaced.
@@ -38,6 +43,25 @@ func (t *baseTable) findBase(path string, saver process) stamp {
 		return stamp{}
 	}
 	return cmp.Or(t.findOwnBase(path, saver), bases.oldestRead)
+}
+
+// findRemovalBase is findBase for the removal of path. A version that is already removed is no base for that,
+// or a process could not delete a lock file or a job file of the same name again.
+func (t *baseTable) findRemovalBase(path string, remover process) stamp {
+	if bases := t.paths[path]; bases != nil {
+		if index := bases.findProcess(remover); (index < 0 && bases.isRemoved) || (index >= 0 && bases.processes[index].isRemoved) {
+			return stamp{}
+		}
+	}
+	return t.findBase(path, remover)
+}
+
+// isSeenByUser reports whether seen is the base of any process of userID.
+func (t *baseTable) isSeenByUser(path string, userID uint32, seen stamp) bool {
+	bases := t.paths[path]
+	return bases != nil && slices.ContainsFunc(bases.processes, func(base processBase) bool {
+		return base.process.userID == userID && base.stamp == seen
+	})
 }
 
 // findOwnBase returns zero if saver has neither read nor written path.
@@ -66,29 +90,32 @@ func (t *baseTable) setBase(path string, owner process, seen stamp) *pathBases {
 	t.clock++
 	bases.usedAt = t.clock
 	if index := bases.findProcess(owner); index >= 0 {
-		bases.processes[index].stamp = seen
+		bases.processes[index].stamp, bases.processes[index].isRemoved = seen, false
 		return bases
 	}
 	const minSweptCount = 16
 	if count := len(bases.processes); count >= minSweptCount && count == cap(bases.processes) {
 		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool { return !base.process.isRunning() })
 	}
-	bases.processes = append(bases.processes, processBase{owner, seen})
+	bases.processes = append(bases.processes, processBase{process: owner, stamp: seen})
 	return bases
 }
 
 func (t *baseTable) recordRead(path string, reader process, seen stamp) {
 	bases := t.setBase(path, reader, seen)
-	bases.oldestRead = cmp.Or(bases.oldestRead, seen)
+	bases.processes[bases.findProcess(reader)].hasRead = true
+	if bases.oldestRead == (stamp{}) || bases.isRemoved {
+		bases.oldestRead, bases.isRemoved = seen, false
+	}
 }
 
 // recordSave advances all processes of the saver's user, because an application may save through a child process.
 func (t *baseTable) recordSave(path string, saver process, saved stamp) {
 	bases := t.setBase(path, saver, saved)
-	bases.oldestRead = stamp{}
+	bases.oldestRead, bases.isRemoved = stamp{}, false
 	for i := range bases.processes {
 		if base := &bases.processes[i]; base.process.userID == saver.userID {
-			base.stamp = saved
+			base.stamp, base.isRemoved = saved, false
 		}
 	}
 }
@@ -112,17 +139,35 @@ func (t *baseTable) recordAppend(path string, saver process, previous, saved sta
 func (t *baseTable) recordConflict(path string) {
 	if bases := t.paths[path]; bases != nil {
 		bases.oldestRead = stamp{}
+		// The repetition of a refused save may begin with a removal.
+		for i := range bases.processes {
+			bases.processes[i].isRemoved = false
+		}
 	}
 }
 
-// recordRemoval follows the removal of the file at path by remover, whose user then has no version of it.
+// recordRemoval follows the removal of the file at path by remover. The bases of readers remain, because the removal may be the first
+// step of a save. Those of a file that was only written end, because other machines may use the same temporary name.
 func (t *baseTable) recordRemoval(path string, remover process) {
 	if bases := t.paths[path]; bases != nil {
-		bases.oldestRead = stamp{}
-		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool { return base.process.userID == remover.userID })
+		bases.isRemoved = true
+		for i := range bases.processes {
+			if base := &bases.processes[i]; base.process.userID == remover.userID {
+				base.isRemoved = true
+			}
+		}
+		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool { return base.isRemoved && !base.hasRead })
 		if len(bases.processes) == 0 {
 			delete(t.paths, path)
 		}
+	}
+}
+
+// recordCreation follows the creation of an empty file at path by creator, whose user then has no earlier version of it.
+func (t *baseTable) recordCreation(path string, creator process) {
+	if bases := t.paths[path]; bases != nil {
+		bases.oldestRead = stamp{}
+		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool { return base.process.userID == creator.userID })
 	}
 }
 
@@ -131,6 +176,8 @@ func (t *baseTable) renamePrefix(source, target string) {
 	for path, bases := range t.paths {
 		if remainder, isMoved := strings.CutPrefix(path, source); isMoved {
 			moved[target+remainder] = bases
+			delete(t.paths, path)
+		} else if bases.isRemoved && strings.HasPrefix(path, target) {
 			delete(t.paths, path)
 		}
 	}

@@ -72,7 +72,7 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 	})
 	copyName, err := f.createConflictCopy(name, func(copyName string) error {
 		f.runLocked(func() { n.name = copyName })
-		return f.commitDraft(ctx, n, false)
+		return f.commitDraft(ctx, n, replaceBase)
 	})
 	if err != nil {
 		f.runLocked(func() { n.name, n.entry.stamp = name, stored })

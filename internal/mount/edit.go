@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"os"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 const (
 	// appendDelay is how long appended bytes wait for a close. With cacheTimeout, other mounts see them within 5 s.
 	appendDelay = 2 * time.Second
+	// maxSplitDelay is how much longer they wait for the remainder of a write, which another mount's append must not precede.
+	maxSplitDelay = time.Second
 	// unprunedVersion is the version of content that has never been committed.
 	unprunedVersion = math.MaxUint64
 	// maxSharedBytes fits the reply to one copy_file_range.
@@ -37,13 +40,15 @@ type edit struct {
 	attributes attributeChanges
 	// saver is the process that made the last change.
 	saver process
-	// writers are the processes whose close saves the edit.
-	writers map[process]bool
+	// writers has the IDs of the processes whose close saves the edit. A process may change its user before the close.
+	writers map[int]bool
 	// isAppend means that the edit only adds to the end of the stored file, so it applies to any version of it.
 	isAppend bool
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated  bool
 	appendTimer *time.Timer
+	// mayBeSplit means that the last write may be only a part of its system call.
+	mayBeSplit bool
 	// isFenced means that a writer has lost a lock, so the edit is never saved. Only the mutex guards it.
 	isFenced bool
 	// writeFailure is the error of a write that the cluster or the cache disk refused. The edit is then incomplete, and is never saved.
@@ -67,6 +72,8 @@ type modification struct {
 	isAppend bool
 	// writer is nil if a close must not save the change.
 	writer *process
+	// beginsSave marks the truncation by an open that the kernel can still repeat.
+	beginsSave bool
 }
 
 func truncateTo(size int64) func(context.Context, *edit) error {
@@ -81,7 +88,7 @@ func (f *fileSystem) beginEdit(n *node, saver process) {
 	n.edit = &edit{
 		draft: content.NewDraft(n.entry.content, n.volume, &f.spool), shared: sharedContent{version: n.entry.content},
 		size: n.entry.size, modTime: time.Now(), attributes: attributeChanges{},
-		saver: saver, writers: map[process]bool{}, isAppend: n.entry.isStored(),
+		saver: saver, writers: map[int]bool{}, isAppend: n.entry.isStored(),
 	}
 }
 
@@ -91,6 +98,11 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 		return err
 	}
 	defer n.releaseLock()
+	// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
+	if e := n.edit; change.beginsSave && e != nil && !e.isAppend && e.saver.userID != h.opener.userID {
+		f.runLocked(n.detachFromParent)
+		return errOutdatedNode
+	}
 	var isFenced bool
 	f.runLocked(func() {
 		if isFenced = h.isFenced; !isFenced && n.edit == nil {
@@ -107,10 +119,10 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 	defer f.mutex.Unlock()
 	e.size, e.modTime, e.saver, e.hasFailed, h.hasWritten = e.draft.GetSize(), time.Now(), h.opener, false, true
 	if change.writer != nil {
-		e.writers[*change.writer] = true
+		e.writers[change.writer.id] = true
 	}
-	if e.size == 0 && h.unreadBase != (stamp{}) {
-		h.base, e.isOutdated = h.unreadBase, e.isOutdated || h.unreadBase != n.entry.stamp
+	if h.unreadBase != (stamp{}) && h.unreadBase != n.entry.stamp && !change.isAppend && n.isContentReplaced() {
+		h.base, h.unreadBase, e.isOutdated = h.unreadBase, stamp{}, true
 		n.volume.bases.setBase(n.getPath(), h.opener, h.base)
 	}
 	if !change.isAppend {
@@ -121,6 +133,11 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 		e.appendTimer = time.AfterFunc(appendDelay, func() { f.publishAppends(n, e) })
 	}
 	return err
+}
+
+// isContentReplaced reports whether the edit of n keeps no byte of the stored version. The caller holds both locks.
+func (n *node) isContentReplaced() bool {
+	return n.edit.size == 0 || (n.entry.size > 0 && !n.edit.draft.HasUnwrittenRange())
 }
 
 func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -142,6 +159,8 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			if e.writeFailure != nil {
 				return e.writeFailure
 			}
+			// The kernel splits a cached write at a page boundary, and any write at the size of a request.
+			e.mayBeSplit = (in.Offset+uint64(len(data)))%uint64(os.Getpagesize()) == 0 || len(data) > maxRequestSize-os.Getpagesize()
 			err := e.draft.WaitForSpace(ctx)
 			if err == nil {
 				err = e.draft.WriteAt(data, offset)

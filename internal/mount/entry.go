@@ -35,6 +35,8 @@ type entry struct {
 	contentTime, changeTime time.Time
 	// attributes is never modified.
 	attributes map[string]string
+	// fileVersion is the history.File.Version that had attributes, or a lower one.
+	fileVersion uint64
 	// content is nil if the extents were not read.
 	content *content.Version
 	// version is a version of the allocation at which the entry was current, and readAt a time.
@@ -45,6 +47,15 @@ type entry struct {
 func (e *entry) isPresent() bool { return e.fileID != 0 }
 
 func (e *entry) isStored() bool { return e.contentVersion != 0 }
+
+// requireSameAttributes follows the condition on the stamp, so its failure means that only the attributes or the path have changed.
+func (e *entry) requireSameAttributes(m *engine.Mutation, path string) {
+	m.AddCondition(history.Condition{Kind: history.ConditionVersion, Path: path, Version: e.fileVersion})
+}
+
+func hasOtherAttributes(err error) bool {
+	return findFailedCondition(err).Kind == history.ConditionVersion
+}
 
 // getRemainingTimeout returns how much longer the entry may be used without a quorum read.
 func (e *entry) getRemainingTimeout() time.Duration {
@@ -57,7 +68,7 @@ func makeEntry(path string, file *history.File) entry {
 	return entry{
 		stamp: stamp{file.ID, file.ContentVersion}, appendBase: file.GetAppendBase(),
 		fileType: fileType, suffix: path[len(posixattr.GetLocalName(path, fileType)):], size: file.Size,
-		contentTime: time.Unix(0, file.ContentTime), changeTime: time.Unix(0, file.Time), attributes: attributes,
+		contentTime: time.Unix(0, file.ContentTime), changeTime: time.Unix(0, file.Time), attributes: attributes, fileVersion: file.Version,
 	}
 }
 
@@ -92,5 +103,5 @@ func (e *entry) applyResult(result *history.Result) {
 func (e *entry) applyContentResult(result *history.Result) {
 	e.applyResult(result)
 	e.stamp, e.appendBase = stamp{result.FileID, result.ContentVersion}, result.ContentVersion
-	e.contentTime, e.readAt = e.changeTime, time.Now()
+	e.contentTime, e.readAt, e.fileVersion = e.changeTime, time.Now(), result.Version
 }

@@ -16,6 +16,8 @@ func withSender(ctx context.Context, findSender func() process) context.Context 
 	return context.WithValue(ctx, senderKey{}, findSender)
 }
 
+func getSender(ctx context.Context) process { return ctx.Value(senderKey{}).(func() process)() }
+
 // listLeaseConditions returns a condition for each lock in v that the sender holds. A paused holder whose lock
 // was broken then changes nothing, not even another file such as its journal.
 func (f *fileSystem) listLeaseConditions(ctx context.Context, v *volume) (conditions []history.Condition) {
@@ -28,7 +30,7 @@ func (f *fileSystem) listLeaseConditions(ctx context.Context, v *volume) (condit
 	if !hasLocks {
 		return nil
 	}
-	sender := ctx.Value(senderKey{}).(func() process)()
+	sender := getSender(ctx)
 	// The command of flock(1) is a child of the holder.
 	var ancestorIDs []int
 	if hasFlocks {
@@ -46,6 +48,16 @@ func (f *fileSystem) listLeaseConditions(ctx context.Context, v *volume) (condit
 }
 
 func (l *ownedLock) isHeldBy(p process) bool { return l.locker == p || l.handle.opener == p }
+
+// fenceEdit follows a failed save at the release of l. A later close must not repeat that save without the lock.
+func (f *fileSystem) fenceEdit(n *node, l *ownedLock) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if n.edit != nil && l.wasExclusive {
+		n.edit.isFenced = true
+		n.detachFromParent()
+	}
+}
 
 // fenceOwner fails each file in v that the holder of a broken lock has open. Its unsaved changes must not outlive its unlock.
 func (f *fileSystem) fenceOwner(v *volume, lost *ownedLock) {

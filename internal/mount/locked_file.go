@@ -6,7 +6,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // publishName precedes a lock. It stores a new file without its content, so that all mounts lock the same ID.
@@ -20,10 +25,15 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	var name string
 	var created entry
 	var isNeeded bool
+	var failure error
 	if f.runLocked(func() {
-		parent, name, created, isNeeded = n.parent, n.name, n.entry, n.isUnpublished() && n.isAttached()
-	}); !isNeeded {
-		return nil
+		parent, name, created, isNeeded = n.parent, n.name, n.entry, n.isUnpublished() && n.edit != nil && !n.isUnlinked
+		if failure = n.failure; n.edit != nil && n.edit.isFenced {
+			failure = engine.ErrLockLost
+		}
+	}); !isNeeded || failure != nil {
+		// The holder would read refused content, and a lock on a conflict copy would not exclude the users of the file.
+		return failure
 	}
 	e := n.edit
 	err := f.commitNewEntry(ctx, parent, name, &created, nil)
@@ -53,16 +63,44 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	return nil
 }
 
+// mayHaveMappedWrites needs the mutex. The kernel reports no mapping, and writes its pages only for a sync, a close or an invalidation.
+func (n *node) mayHaveMappedWrites() bool {
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isReadable && h.isWritable })
+}
+
+// collectMappedWrites precedes a request that may end an exclusive lock, so that its save includes the changed pages of a mapping.
+func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
+	var isNeeded bool
+	if f.runLocked(func() {
+		l := n.volume.locks[makeLockKey(n, in)]
+		isNeeded = l != nil && l.wasExclusive && n.mayHaveMappedWrites()
+	}); isNeeded {
+		f.invalidatePages(n)
+	}
+}
+
 // refreshLockedFile follows a lock through h. It gives n the current content of its file, unless n has changes to an earlier one.
 func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHandle) error {
+	var previous stamp
+	f.runLocked(func() { previous = n.entry.stamp })
+	current, err := f.readOwnName(ctx, n)
+	if err != nil {
+		return err
+	}
+	// A changed page of a mapping must become an edit of its own version, or it would overwrite a part of the current one.
+	var hasOutdatedPages bool
+	if f.runLocked(func() { hasOutdatedPages = current.stamp != n.entry.stamp && n.mayHaveMappedWrites() }); hasOutdatedPages {
+		f.invalidatePages(n)
+	}
 	if err := n.acquireLock(ctx); err != nil {
 		return err
 	}
-	current, err := f.readOwnName(ctx, n)
-	var hasOutdatedPages bool
 	var adopted stamp
 	f.runLocked(func() {
-		if err == nil && current.fileID == n.entry.fileID {
+		if isOvertaken := n.entry.stamp != previous && current.version < n.entry.version; isOvertaken {
+			current = n.entry
+		}
+		if current.fileID == n.entry.fileID {
 			n.adoptLockedVersion(&current, h)
 		}
 		hasOutdatedPages, adopted = n.hasOutdatedPages, n.entry.stamp
@@ -73,7 +111,7 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHand
 		f.invalidatePages(n)
 		f.runLocked(func() { n.hasOutdatedPages = n.hasOutdatedPages && n.entry.stamp != adopted })
 	}
-	return err
+	return nil
 }
 
 // adoptLockedVersion counts the lock as another open of h. The caller holds both locks of n.

@@ -29,6 +29,11 @@ type lockKey struct {
 	isByteRange   bool
 }
 
+// makeLockKey needs the mutex.
+func makeLockKey(n *node, in *fuse.LkIn) lockKey {
+	return lockKey{fileID: n.entry.fileID, owner: in.Owner, isByteRange: in.LkFlags&fuse.LK_FLOCK == 0}
+}
+
 // ownedLock is the lock of one owner on one file. fileSystem.mutex guards its fields.
 type ownedLock struct {
 	*engine.Lock
@@ -37,6 +42,8 @@ type ownedLock struct {
 	handle *fileHandle
 	locker process
 	isLost bool
+	// wasExclusive means that the owner has asked for an exclusive range.
+	wasExclusive bool
 	// useCount is the number of requests in progress.
 	useCount int
 }
@@ -50,7 +57,7 @@ func (f *fileSystem) useLock(n *node, in *fuse.LkIn, use func(*ownedLock) error)
 	v, locker := n.volume, f.threads.findProcess(&in.InHeader)
 	var l *ownedLock
 	f.runLocked(func() {
-		key := lockKey{fileID: n.entry.fileID, owner: in.Owner, isByteRange: in.LkFlags&fuse.LK_FLOCK == 0}
+		key := makeLockKey(n, in)
 		if l = v.locks[key]; l == nil {
 			l = &ownedLock{key: key}
 			l.Lock, v.locks[key] = v.Handle.NewLock(engine.LockOptions{
@@ -59,6 +66,7 @@ func (f *fileSystem) useLock(n *node, in *fuse.LkIn, use func(*ownedLock) error)
 			}), l
 		}
 		l.handle, l.locker = f.fileHandles[in.Fh], locker
+		l.wasExclusive = l.wasExclusive || in.Lk.Typ == syscall.F_WRLCK
 		l.useCount++
 	})
 	defer f.endLockUse(v, l)
@@ -105,6 +113,9 @@ func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
 		requested, isByteRange := convertLockRange(&in.Lk), in.LkFlags&fuse.LK_FLOCK == 0
 		isOwned := func(l *ownedLock) bool { return l.key.owner == in.Owner && l.key.isByteRange == isByteRange }
+		if in.Lk.Typ != syscall.F_WRLCK {
+			f.collectMappedWrites(n, in)
+		}
 		// As in Linux, flock converts a lock by releasing it first, so two readers that both ask to write do not deadlock.
 		if in.Lk.Typ == syscall.F_UNLCK || (!isByteRange && f.swapFlockType(in) != in.Lk.Typ) {
 			if err := f.releaseLocks(ctx, n, requested, isOwned); err != nil || in.Lk.Typ == syscall.F_UNLCK {
@@ -165,6 +176,9 @@ func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history
 		for _, l := range locks {
 			if _, isHeld := l.GetCondition(); isHeld {
 				saveErr := f.saveFile(f.lifetime, n, nil, nil)
+				if saveErr != nil {
+					f.fenceEdit(n, l)
+				}
 				err = cmp.Or(err, l.ReleaseRange(f.lifetime, released.First, released.Last), saveErr)
 			}
 			f.endLockUse(n.volume, l)

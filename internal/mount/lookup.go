@@ -166,6 +166,7 @@ func (f *fileSystem) refreshName(ctx context.Context, parent *node, name string,
 		}
 		var isMerged, isRemoved bool
 		merge := func(locked *node) {
+			parent.lookupVersion = max(parent.lookupVersion, found.version)
 			// This mount may have removed the name after the read.
 			if isRemoved = child != nil && parent.children[name] == nil && found.version < parent.removalVersion; isRemoved {
 				return

@@ -82,11 +82,15 @@ func (f *fileSystem) checkNewName(ctx context.Context, parent *node, name string
 func (f *fileSystem) commitNewEntry(ctx context.Context, parent *node, name string, created *entry, data []byte) error {
 	body := engine.MakeInlineBody(data)
 	body.Attributes, created.size = engine.EncodeAttributes(created.attributes), int64(len(data))
+	creator := getSender(ctx)
 	err := f.commitOperation(ctx, parent.volume, sharedWeight, func(m *engine.Mutation) {
 		path := parent.getPath() + name
 		requireAbsentName(m, path)
 		m.AddContent(history.Change{Kind: history.ChangePut, Path: path + created.suffix, FileID: created.fileID}, &body)
-	}, created.applyContentResult)
+	}, func(result *history.Result) {
+		created.applyContentResult(result)
+		parent.volume.bases.recordCreation(parent.getPath()+name+created.suffix, creator)
+	})
 	if isNameTaken(err) {
 		return syscall.EEXIST
 	}
@@ -197,7 +201,7 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 		err := f.commitOperation(ctx, v, sharedWeight, func(m *engine.Mutation) {
 			var base stamp
 			if path = n.getPath(); checksBase {
-				base = v.bases.findBase(path, sender)
+				base = v.bases.findRemovalBase(path, sender)
 			}
 			m.AddCondition(base.makeCondition(path))
 			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})

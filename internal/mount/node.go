@@ -32,6 +32,10 @@ type node struct {
 	cachedAt time.Time
 	// removalVersion is the last version in which this mount removed a name from the directory.
 	removalVersion uint64
+	// lookupVersion is the last version at which a name of the directory was read.
+	lookupVersion uint64
+	// creation is nil unless an open on this mount has created the file, and it still has that name.
+	creation *creation
 	// nextFrameNames are the names in the directory that would continue a numbered sequence of opens.
 	nextFrameNames map[string]bool
 	// isUnlinked means that this mount has removed the file, so its changes are never saved.
@@ -42,6 +46,14 @@ type node struct {
 	failure error
 	// copiedStamp is the content that a refused rename has kept as a conflict copy.
 	copiedStamp stamp
+}
+
+// creation is the open with which a save by rename begins.
+type creation struct {
+	creator   process
+	startedAt time.Time
+	// minVersion was decided before the open returned.
+	minVersion uint64
 }
 
 func (n *node) acquireLock(ctx context.Context) error {

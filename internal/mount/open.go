@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -28,7 +29,7 @@ type fileHandle struct {
 	// base is the version that a write through the handle may replace.
 	base stamp
 	// unreadBase, unless zero, was the opener's base before an open for reading and writing that has not read yet.
-	// Some editors save through such a handle, so it applies if they truncate the file.
+	// Some editors save through such a handle, so it applies if they replace all of the content.
 	unreadBase stamp
 	hasWritten bool
 	flockType  uint32
@@ -66,6 +67,8 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		}
 	}
 	var h *fileHandle
+	var isRepeated bool
+	f.threads.updateThread(header.Pid, func(sender *thread) { isRepeated = sender.reopenedNode == n })
 	isRead := mask&fuse.R_OK != 0 && flags&syscall.O_TRUNC == 0
 	err := f.useCurrentFile(ctx, n, header, isRead, func() error {
 		if err := n.checkAccess(header.Uid, mask); err != nil {
@@ -83,8 +86,11 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 	if err != nil || flags&syscall.O_TRUNC == 0 {
 		return err
 	}
-	if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0)}); err != nil {
-		f.runLocked(func() { f.removeHandle(n, out.Fh) })
+	if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0), beginsSave: !isRepeated}); err != nil {
+		f.releaseHandle(n, out.Fh)
+	}
+	if errors.Is(err, errOutdatedNode) {
+		f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopenedNode = n })
 	}
 	return err
 }
@@ -172,7 +178,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		if err := f.checkNewName(ctx, parent, name); err != nil {
 			return err
 		}
-		created, opener := makeNewEntry(fs.FileMode(in.Mode).Perm()), f.threads.findProcess(&in.InHeader)
+		created, opener, startedAt := makeNewEntry(fs.FileMode(in.Mode).Perm()), f.threads.findProcess(&in.InHeader), time.Now()
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {
 			err := f.commitNewEntry(ctx, parent, name, &created, nil)
 			if errors.Is(err, syscall.EEXIST) && in.Flags&syscall.O_EXCL == 0 {
@@ -186,6 +192,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		n := f.addNode(parent.volume, parent, name, created)
+		n.creation = &creation{opener, startedAt, max(created.version, parent.lookupVersion)}
 		if in.Flags&syscall.O_EXCL != 0 {
 			n.volume.bases.recordSave(n.getPath(), opener, created.stamp)
 		} else if !created.isStored() {

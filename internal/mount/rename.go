@@ -30,6 +30,8 @@ type rename struct {
 	checksBases bool
 	// isTargetDeleted replaces the target's base by the condition that it is still absent.
 	isTargetDeleted bool
+	// replaced, unless nil, is what the new name had when the sender created the source. It applies if the sender has no base.
+	replaced *entry
 }
 
 func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -62,9 +64,57 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 	})
 }
 
-// renameFile first saves the source, so that a rename before the close replaces the target by content and not by an empty file.
+// saveSource makes a rename before the close replace the target by content, and not by an empty file.
+// It does not replace stored content by an edit that another process has yet to finish.
+func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
+	var writer *process
+	f.runLocked(func() {
+		if n := r.source; n.entry.size > 0 && n.edit != nil && n.edit.saver != r.sender && !n.isEditAbandoned() {
+			writer = &r.sender
+		}
+	})
+	return f.saveFile(ctx, r.source, nil, writer)
+}
+
+// checkTarget refuses to replace a file that was saved after the sender created the source, as the close of a save in place would.
+// Otherwise it sets r.replaced. It first uses the kernel's lookup, and reads the name if it is called again.
+func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
+	v, found := r.source.volume, entry{}
+	if r.replaced != nil {
+		if found, err = f.readName(ctx, r.newParent, r.newName, false); err != nil {
+			return err
+		}
+	}
+	var opened *creation
+	var path string
+	var isChecked, isSeen bool
+	f.runLocked(func() {
+		if r.replaced == nil && r.target != nil {
+			found = r.target.entry
+		}
+		opened, path = r.source.creation, r.newParent.getPath()+r.newName
+		isChecked = r.mayReplace && opened != nil && opened.creator == r.sender && v.bases.findBase(path, r.sender) == stamp{}
+		isSeen = v.bases.isSeenByUser(path, r.sender.userID, found.stamp)
+	})
+	if r.replaced = nil; !isChecked || !found.fileType.IsRegular() {
+		return nil
+	}
+	if r.replaced = &found; isSeen || found.size == 0 || found.fileVersion <= opened.minVersion {
+		return nil
+	}
+	var version uint64
+	err = engine.RepeatWhileUnavailable(ctx, v.Timeout, func() (err error) {
+		version, err = v.Handle.BeginCall().ReadVersionAt(ctx, path, opened.startedAt)
+		return err
+	})
+	if err != nil || found.fileVersion <= version {
+		return err
+	}
+	return f.resolveRenameConflict(ctx, r, path, true)
+}
+
 func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) error {
-	if err := f.saveFile(ctx, r.source, nil, nil); err != nil {
+	if err := f.saveSource(ctx, r); err != nil {
 		return err
 	}
 	for _, locked := range []*node{r.source, r.target} {
@@ -80,6 +130,9 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 		return errOutdatedNode
 	}
 	for {
+		if err := f.checkTarget(ctx, r); err != nil {
+			return err
+		}
 		var sourcePath string
 		err := f.commitOperation(ctx, r.source.volume, sharedWeight, func(m *engine.Mutation) {
 			sourcePath = r.source.getPath()
@@ -98,6 +151,7 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 			return syscall.ENOENT
 		case failed.ContentVersion == 0:
 			return errOutdatedNode
+		case failed.Path != sourcePath && r.replaced != nil:
 		case errors.Is(err, engine.ErrPathAbsent):
 			r.isTargetDeleted = true
 		default:
@@ -126,15 +180,19 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 
 func (r *rename) addFileRename(m *engine.Mutation) {
 	bases, sourcePath, targetPath := &r.source.volume.bases, r.source.getPath(), r.newParent.getPath()+r.newName
-	if base := bases.findBase(sourcePath, r.sender); r.checksBases && base != (stamp{}) {
+	if base := bases.findRemovalBase(sourcePath, r.sender); r.checksBases && base != (stamp{}) {
 		m.AddCondition(base.makeCondition(sourcePath))
 	}
 	m.AddCondition(stamp{fileID: r.source.entry.fileID}.makeCondition(sourcePath))
 	if r.mayReplace {
 		m.AddCondition(history.Condition{Kind: history.ConditionPrefixAbsent, Path: targetPath + "/"})
-		if r.isTargetDeleted {
+		base := bases.findBase(targetPath, r.sender)
+		if r.replaced != nil {
+			base = r.replaced.stamp
+		}
+		if r.isTargetDeleted || (r.replaced != nil && !r.replaced.isStored()) {
 			m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: targetPath})
-		} else if base := bases.findBase(targetPath, r.sender); r.checksBases && base != (stamp{}) {
+		} else if r.checksBases && base != (stamp{}) {
 			m.AddCondition(base.makeCondition(targetPath))
 		}
 		// A file replaces a symbolic link, and the reverse.
@@ -186,6 +244,7 @@ func (r *rename) applyFileRename(result *history.Result) {
 		})
 	}
 	r.moveSource(result)
+	source.creation = nil
 	if source.fileType.IsRegular() {
 		bases.recordSave(source.getPath(), r.sender, source.entry.stamp)
 	}

@@ -54,8 +54,8 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 		f.server.Serve()
 	}()
 	config.Monitor.SetSource(f)
-	config.Logger.Info("mounted", "directory", config.Directory, "cache_directory", config.CacheDirectory)
 	config.OnMounted()
+	config.Logger.Info("mounted", "directory", config.Directory, "cache_directory", config.CacheDirectory)
 	select {
 	case <-isUnmounted:
 	case <-ctx.Done():

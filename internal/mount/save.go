@@ -25,6 +25,16 @@ const (
 	maxSavedMemoryBytes = 4 << 20
 )
 
+// replacement is what a save may replace.
+type replacement int
+
+const (
+	replaceBase replacement = iota
+	// replaceAnyVersion keeps the file's ID, and so its locks.
+	replaceAnyVersion
+	replaceAnyFile
+)
+
 // Flush runs at each close of a descriptor, also of a shell's or a child's copy. So it saves only for a process that has written.
 func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
@@ -53,7 +63,7 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 		if h != nil && h.hasWritten {
 			failure = n.failure
 		}
-		return n.edit != nil && (writer == nil || n.edit.writers[*writer])
+		return n.edit != nil && (writer == nil || n.edit.writers[writer.id])
 	}
 	// The first check spares a child process the wait for its parent's save.
 	if !needsSave() {
@@ -68,14 +78,25 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 	}
 	return runInBackground(ctx, func() error {
 		defer n.releaseLock()
-		return f.saveEdit(n)
+		err := f.saveEdit(n)
+		// The kernel releases the handle only after the close has returned. No open may find the refused content until then.
+		if err != nil && writer != nil {
+			f.runLocked(n.detachFromParent)
+		}
+		return err
 	})
 }
 
 // publishAppends saves e, unless a close has. After a failure it tries again later.
 func (f *fileSystem) publishAppends(n *node, e *edit) {
-	if n.acquireLock(f.lifetime) != nil {
-		return
+	for startedAt := time.Now(); ; wait.Sleep(f.lifetime, time.Millisecond) {
+		if n.acquireLock(f.lifetime) != nil {
+			return
+		}
+		if !e.mayBeSplit || time.Since(startedAt) > maxSplitDelay {
+			break
+		}
+		n.releaseLock()
 	}
 	defer n.releaseLock()
 	if n.edit == e && f.saveEdit(n) != nil && n.edit == e && e.writeFailure == nil {
@@ -157,8 +178,10 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 		return err
 	}
 	if state.Settings.LastWriterWins {
-		if err := f.commitDraft(ctx, n, true); !errors.Is(err, engine.ErrConditionFailed) {
-			return err
+		for _, replaced := range []replacement{replaceAnyVersion, replaceAnyFile} {
+			if err := f.commitDraft(ctx, n, replaced); !errors.Is(err, engine.ErrConditionFailed) {
+				return err
+			}
 		}
 	}
 	return f.commitConflictCopy(ctx, n)
@@ -168,17 +191,17 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 	e, deadline := n.edit, time.Now().Add(f.config.Timeout)
 	for attemptCount := 1; ; attemptCount++ {
-		err := f.commitDraft(ctx, n, false)
+		err := f.commitDraft(ctx, n, replaceBase)
 		switch {
 		case !errors.Is(err, engine.ErrConditionFailed):
 			return err
-		case e.shared.source != nil:
+		case e.shared.source != nil && !hasOtherAttributes(err):
 			f.runLocked(func() { e.shared = sharedContent{} })
 			continue
-		case !e.isAppend && e.size > 0:
+		case !e.isAppend && e.size > 0 && !hasOtherAttributes(err):
 			return err
 		case attemptCount > 1 && time.Now().After(deadline):
-			return fmt.Errorf("%w: other appends preceded each of %d attempts", engine.ErrUnavailable, attemptCount)
+			return fmt.Errorf("%w: other changes preceded each of %d attempts", engine.ErrUnavailable, attemptCount)
 		case attemptCount > 1:
 			wait.Sleep(ctx, rand.N(content.MaxAppendBackoff))
 		}
@@ -187,10 +210,14 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 			return readErr
 		}
 		f.runLocked(func() {
-			if e.isAppend && current.fileID == n.entry.fileID {
+			switch {
+			case current.stamp == n.entry.stamp:
+				n.updateEntry(&current)
+				err = nil
+			case e.isAppend && current.fileID == n.entry.fileID:
 				n.adoptVersion(&current)
 				err = nil
-			} else if e.size == 0 && current.size == 0 && current.isStored() && current.fileType.IsRegular() {
+			case e.size == 0 && current.size == 0 && current.isStored() && current.fileType.IsRegular():
 				// Two empty files are equal, so programs may create or truncate a lock file concurrently.
 				n.entry, err = current, nil
 			}
@@ -202,7 +229,7 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 	}
 }
 
-// readOwnName returns what is stored under the name of n. The caller holds the lock of n.
+// readOwnName returns what is stored under the name of n.
 func (f *fileSystem) readOwnName(ctx context.Context, n *node) (entry, error) {
 	var parent *node
 	var name string
@@ -211,7 +238,7 @@ func (f *fileSystem) readOwnName(ctx context.Context, n *node) (entry, error) {
 }
 
 // commitDraft makes one attempt to store the edit of n, and ends the edit if it succeeds.
-func (f *fileSystem) commitDraft(ctx context.Context, n *node, replacesAnyVersion bool) error {
+func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacement) error {
 	e := n.edit
 	prepared, err := e.draft.Prepare(ctx, e.shared.version)
 	if err != nil {
@@ -219,7 +246,7 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replacesAnyVersio
 	}
 	var memorySize int
 	err = f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
-		n.addSave(m, prepared, replacesAnyVersion)
+		n.addSave(m, prepared, replaced)
 	}, func(result *history.Result) {
 		n.applySave(result, prepared)
 		memorySize = n.entry.content.GetMemorySize()
@@ -237,16 +264,19 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replacesAnyVersio
 }
 
 // addSave adds the save of the edit of n to m. The caller holds both locks.
-func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replacesAnyVersion bool) {
+func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced replacement) {
 	e, path := n.edit, n.getPath()
 	change := history.Change{Path: path, Source: path, FileID: n.entry.fileID, IsAppend: e.isAppend}
 	switch {
-	case replacesAnyVersion:
+	case replaced == replaceAnyVersion:
+		m.AddCondition(stamp{fileID: n.entry.fileID}.makeCondition(path))
+	case replaced == replaceAnyFile:
 		// The file with this ID may have another path by now.
 		change.FileID = 0
 		requireNoOtherType(m, path, "")
 	case n.entry.isStored():
 		m.AddCondition(n.entry.makeCondition(path))
+		n.entry.requireSameAttributes(m, path)
 	default:
 		requireAbsentName(m, path)
 	}

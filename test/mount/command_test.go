@@ -48,13 +48,15 @@ func testBadArguments(t *testing.T, f *fixture) {
 func testFstab(t *testing.T, f *fixture) {
 	f.PutFile("shots/a/file", []byte("content"))
 	directory, cacheDirectory := t.TempDir(), t.TempDir()
-	f.Cluster.MustRun(f.GetName()+"/shots", directory, "-o", "ro,_netdev,x-systemd.automount,dev,suid,cache_dir="+cacheDirectory)
+	result := f.Cluster.Run(f.GetName()+"/shots", directory, "-o", "ro,_netdev,x-systemd.automount,dev,suid,cache_dir="+cacheDirectory)
+	require.Zero(t, result.ExitCode, result.Stderr)
 	defer func() {
 		require.NoError(t, exec.Command("fusermount3", "-u", "-z", directory).Run())
 		waitUntil(t, func() bool {
 			return strings.Contains(readMatchingFiles(t, cacheDirectory+"/mount.log")[0], "process stopped")
 		})
 	}()
+	require.Empty(t, result.Stderr)
 	require.Equal(t, []string{"content"}, readMatchingFiles(t, directory+"/*/*"))
 	require.ErrorIs(t, os.Remove(directory+"/a/file"), syscall.EROFS)
 }

@@ -103,7 +103,9 @@ func testNewLockFile(t *testing.T, f *fixture) {
 
 func testSQLite(t *testing.T, f *fixture) {
 	requirePrograms(t, "sqlite3")
-	f.runOnBothMounts(`{ echo 'create table if not exists clips(data);'; yes 'insert into clips values (randomblob(20000));' | head -15; } |
-		sqlite3 -bail -cmd '.timeout 100000' database`)
-	require.Equal(t, "30\nok\n", f.second.requireScript(`sqlite3 database 'select count(*) from clips; pragma integrity_check'`))
+	for _, mode := range []string{"delete", "truncate", "persist"} {
+		f.runOnBothMounts(`{ echo 'create table if not exists clips(data);'; yes 'insert into clips values (randomblob(20000));' | head -15; } |
+			sqlite3 -bail -cmd '.timeout 100000' -cmd 'pragma journal_mode=` + mode + `' ` + mode)
+		require.Equal(t, "30\nok\n", f.second.requireScript("sqlite3 "+mode+" 'select count(*) from clips; pragma integrity_check'"))
+	}
 }

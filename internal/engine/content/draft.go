@@ -60,6 +60,19 @@ func NewDraft(base *Version, stager Stager, space *SpoolSpace) *Draft {
 // GetSize returns the length of the content.
 func (d *Draft) GetSize() int64 { return d.size }
 
+// HasUnwrittenRange reports whether any range is a hole, or a piece of a stored version.
+func (d *Draft) HasUnwrittenRange() bool {
+	// A sequential rewrite leaves such ranges at the end.
+	writtenStart := d.size
+	d.pieces.Descend(func(found piece) bool {
+		if found.segment != nil && found.end == writtenStart {
+			writtenStart = found.start
+		}
+		return writtenStart == found.start
+	})
+	return writtenStart > 0
+}
+
 // listPieces returns the pieces that overlap [start, end), unclipped.
 func (d *Draft) listPieces(start, end int64) (pieces []piece) {
 	d.pieces.AscendGreaterOrEqual(piece{end: start + 1}, func(found piece) bool {
