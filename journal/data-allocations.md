@@ -52,6 +52,8 @@ The model has no fragments. Relocation is modelled, but not built.
 Three in four schedules of `TestSeveralGroups` give one allocation two data allocations, and run the production code under all faults. Whole groups are cut off too.
 After each decided batch, every remote blob that the owner names must be in its data allocation. At rest, those have no other blob, and are deleted exactly if the owner is. The simulator alone detects the eight mutants of these rules.
 
+`TestContentInADataAllocation` runs one life cycle on real processes, with a data allocation that the test itself sets up. Its 10 nodes are members of both groups, so they have both in their maps.
+
 ## Smaller decisions
 
 - **Blobs have at most 288 MiB.** With 192 MiB, a file of 5 TiB takes 27,307 of its 50,000 extents, and 10,000 copied parts may need 30,000 more. 288 MiB takes 18,205. The window of stripes continues across blobs, so a boundary costs no round.
@@ -65,6 +67,6 @@ After each decided batch, every remote blob that the owner names must be in its 
 2. A node's map must supply other groups on demand. Without that the collector waits, and deletes nothing.
 3. A deleted owner's group must stay until its data allocations are deleted, because they need its answer.
 4. Data nodes check the owner's grant, and refuse users' listings and logs, which would reveal the blob IDs of earlier versions.
-5. A query for the locations, and a policy in the engine that reserves ranges ahead, sets `Upload.Placement`, and falls back to a new local blob if a data group fails. Today such a failure fails the upload.
+5. A query for the locations, and a policy in the engine that reserves ranges ahead, sets `UploadRequest.Placement`, and falls back to a new local blob if a data group fails. Today such a failure fails the upload.
 6. A save confirms twice, and stores in its data allocations one after another. That is two more rounds than a local save for one location, where one is the goal.
 7. The status and the scrub attribute a lost blob to the owner's path. Then relocation, and the fault test on real processes.

@@ -37,6 +37,8 @@ type UploadRequest struct {
 	ComputeMD5 bool
 	// StripesPerBlob, unless it is 0, replaces staging.MaxBlobStripes.
 	StripesPerBlob uint32
+	// Placement, unless nil, may put blobs in data allocations.
+	Placement staging.Placement
 }
 
 // pipeline feeds a staging.Upload: the caller reads, one goroutine for each stripe encodes, and one hashes in order.
@@ -64,6 +66,7 @@ func (b *StagedBody) Upload(ctx context.Context, request UploadRequest) (history
 		body: b, upload: stager.StartUpload(b.Allocation, stripesPerBlob, request.Deadline), unhashed: make(chan bodyStripe, 2),
 		stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool),
 	}
+	p.upload.Placement = request.Placement
 	defer p.stripeBuffers.returnToPool()
 	defer p.fragmentBuffers.returnToPool()
 	defer context.AfterFunc(ctx, func() { p.upload.Cancel(ctx.Err()) })()
