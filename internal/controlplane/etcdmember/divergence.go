@@ -33,12 +33,14 @@ type peerReply struct {
 	IsRunning    bool `json:"is_running,omitempty"`
 	LacksHistory bool `json:"lacks_history,omitempty"`
 	IsRemoved    bool `json:"is_removed,omitempty"`
+	// HasLostState means that the controller cannot vote before others have admitted it.
+	HasLostState bool `json:"has_lost_state,omitempty"`
 	// StartTerm is state.StartTerm.
 	StartTerm uint64 `json:"start_term,omitempty"`
 }
 
 func (p *PeerPort) servePositions(w http.ResponseWriter, r *http.Request) {
-	reply := peerReply{ProcessID: p.processID}
+	reply := peerReply{ProcessID: p.processID, HasLostState: p.hasLostState.Load()}
 	var caller logIdentity
 	if member := p.member.Load(); member != nil && json.Unmarshal([]byte(r.URL.Query().Get(identityParameter)), &caller) == nil {
 		reply.IsRunning, reply.LacksHistory = true, p.lacksHistory(r.Context(), caller.History)

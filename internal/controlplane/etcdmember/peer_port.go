@@ -52,6 +52,8 @@ type PeerPort struct {
 	mirror atomic.Pointer[Mirror]
 	// isDisputed is set while more of the running controllers conflict with this one than agree with it.
 	isDisputed atomic.Bool
+	// hasLostState is set while the start waits for a rejoin whose cause is not a torn log.
+	hasLostState atomic.Bool
 	// majorityStartTerm is that of the last attempt of StartMember.
 	majorityStartTerm uint64
 	// databaseDamage is the error of the running member's database, once a check has found one.

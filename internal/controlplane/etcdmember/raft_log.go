@@ -66,7 +66,7 @@ var errTornLog = errors.New("the Raft log ends in an invalid record, which the c
 func (p *PeerPort) checkTornLog(own Positions, answers map[string]Positions) error {
 	intactCount := len(p.Config.Peers) - 1
 	for _, answer := range answers {
-		if answer.HasTornLog || answer.IsLost || answer.Position == 0 {
+		if answer.HasTornLog || answer.IsLost || answer.Reply.HasLostState || answer.IsRejoining || answer.Position == 0 {
 			intactCount--
 		}
 	}

@@ -46,6 +46,7 @@ func (p *PeerPort) StartMember(ctx context.Context, etcdConfig *embed.Config) (*
 	if err := p.inspectRaftLog(); err != nil {
 		return nil, err
 	}
+	defer p.hasLostState.Store(false)
 	lastIntactTime := time.Now()
 	for logAt := time.Now().Add(startLogInterval); ; time.Sleep(startRetryInterval) {
 		member, err := p.TryStartMember(ctx, *etcdConfig)
@@ -119,8 +120,9 @@ func (p *PeerPort) TryStartMember(ctx context.Context, etcdConfig embed.Config) 
 	}
 	observed := findObservedPosition(answers, p.Config.Name)
 	hasPeerWithState := len(allAnswers) > emptyCount
-	lostState := cmp.Or(p.findLostState(own, observed, isEmpty, hasPeerWithState), p.checkTornLog(own, allAnswers))
-	if cause := cmp.Or(lostState, p.checkVerdicts(ctx, own, answers)); cause != nil {
+	lostState := cmp.Or(p.findLostState(own, observed, isEmpty, hasPeerWithState), p.checkVerdicts(ctx, own, answers))
+	p.hasLostState.Store(lostState != nil)
+	if cause := cmp.Or(lostState, p.checkTornLog(own, allAnswers)); cause != nil {
 		return p.Rejoin(ctx, etcdConfig, allAnswers, cause)
 	}
 	lacksMajority := len(answers) < (otherCount+1)/2

@@ -13,5 +13,7 @@ func TestTornLogRejoinsUnlessNoMajorityCouldAdmitIt(t *testing.T) {
 	require.ErrorIs(t, p.checkTornLog(torn, nil), errTornLog)
 	require.ErrorIs(t, p.checkTornLog(torn, map[string]Positions{"b": intact}), errTornLog)
 	require.NoError(t, p.checkTornLog(torn, map[string]Positions{"b": torn}))
-	require.NoError(t, p.checkTornLog(torn, map[string]Positions{"b": intact, "c": {}}))
+	for _, nonvoter := range []Positions{{}, {Position: 1, IsRejoining: true}, {Position: 1, Reply: peerReply{HasLostState: true}}} {
+		require.NoError(t, p.checkTornLog(torn, map[string]Positions{"b": intact, "c": nonvoter}))
+	}
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // Operation is a class of requests that rely on the same evidence.
-type Operation uint8
+type Operation uint16
 
 const (
 	// UseKeys accepts an access key or a gateway, which a lost change may have revoked.
@@ -44,6 +44,8 @@ const (
 	DenyName
 	// RaiseVersion relies on knowing every process.
 	RaiseVersion
+	// ChangeGrants changes a key's grants. A recovery keeps one whole record, so the state must have the latest.
+	ChangeGrants
 )
 
 // phases has the operations that each phase permits, and the cause of its refusals.
@@ -58,11 +60,11 @@ var phases = [...]struct {
 		"the nodes that have not called since the controllers started may have further allocations",
 	},
 	PhaseConfirming: {
-		UseKeys | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk,
+		UseKeys | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk | ChangeGrants,
 		"the controllers have heard too few members of some group, which may have further allocations",
 	},
 	PhaseNew: {
-		UseKeys | UseGroups | ReplaceCertificate | ReplaceDisk | AssumeAbsence,
+		UseKeys | UseGroups | ReplaceCertificate | ReplaceDisk | AssumeAbsence | ChangeGrants,
 		"too few nodes have registered with the controllers, and an allocation needs 10",
 	},
 	PhaseCurrent: {permitted: ^Operation(0)},

@@ -64,6 +64,13 @@ func CountToleratedUnreportedNodes(s *state.State) int {
 	return max(cluster.WriteQuorum-1, countExpectedNodes(s)/unreportedNodeDivisor)
 }
 
+// CountRequiredRecorders returns how many nodes must store a change, so that one of them is heard before ChangeGrants is permitted.
+// In a small cluster, a majority includes one of the verifiers.
+func CountRequiredRecorders(s *state.State) int {
+	nodeCount := countExpectedNodes(s)
+	return min(CountToleratedUnreportedNodes(s)+1, nodeCount/2+1, nodeCount)
+}
+
 // NeedsGroupRecorders reports whether a verification can leave all the holders of a write unreported.
 func NeedsGroupRecorders(s *state.State) bool {
 	return CountToleratedUnreportedNodes(s) >= cluster.WriteQuorum

@@ -47,6 +47,7 @@ type controller struct {
 	mirror        *etcdmember.Mirror
 	writer        *etcdmember.Writer
 	health        *health.Monitor
+	shards        shardCache
 	scans         scanLimiter
 	verifiers     recovery.Verifiers
 	recoveryTimer recoveryTimer

@@ -94,6 +94,9 @@ func (c *controller) updateGrants(ctx context.Context, _ caller, request *api.Gr
 }
 
 func updateGrants(t *state.Transaction, request *api.GrantUpdate) (_ api.Key, err error) {
+	if err := recovery.ChangeGrants.CheckTransaction(t); err != nil {
+		return api.Key{}, err
+	}
 	stored := t.Keys.Get(request.KeyID)
 	if stored == nil || stored.IsRevoked {
 		return api.Key{}, newKeyNotFoundError(request.KeyID)

@@ -27,12 +27,11 @@ func (c *controller) fetchShards(ctx context.Context, from caller, query *api.Sh
 		if digests.GetDigest(index) == query.Digests.GetDigest(index) {
 			continue
 		}
-		sealed := api.SealedShard{Index: index}
-		shard := etcdmember.ReadState(c.mirror, func(s *state.State) state.Shard {
-			sealed.Digest = s.Shards.Digests.GetDigest(index)
-			return s.GetShard(index)
+		sealed := c.shards.sealShard(cipher, index, digests.GetDigest(index), func() (state.Shard, uint64) {
+			c.mirror.Mutex.RLock()
+			defer c.mirror.Mutex.RUnlock()
+			return c.mirror.State.GetShard(index), c.mirror.State.Shards.Digests.GetDigest(index)
 		})
-		sealed.Data = cipher.Seal(nil, nil, []byte(state.EncodeRecord(shard)), nil)
 		byteCount += len(sealed.Data)
 		page.Shards, page.IsTruncated = append(page.Shards, sealed), byteCount >= api.MaxShardPageBytes
 	}
@@ -47,11 +46,9 @@ func (c *controller) mergeShards(ctx context.Context, from caller, page *[]api.S
 	}
 	var shards []*state.Shard
 	for _, sealed := range *page {
-		encoded, err := cipher.Open(nil, nil, sealed.Data, nil)
-		if err == nil {
-			err = state.DecodeRecord(encoded, func(shard *state.Shard) { shards = append(shards, shard) })
-		}
-		if err != nil {
+		if shard, err := openShard(cipher, sealed.Data); err == nil {
+			shards = append(shards, shard)
+		} else {
 			c.logger.Warn("ignoring a node's invalid copy of access keys", "node", from.Name, "shard", sealed.Index, "error", err)
 		}
 	}

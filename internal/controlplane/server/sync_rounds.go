@@ -90,26 +90,40 @@ func (c *controller) newUnsyncedError(cause string) error {
 	return refusal
 }
 
-// syncChange returns once the running nodes have synced the state. It requires none of them,
-// because a revocation or a removal must work while they are down.
-func (c *controller) syncChange(ctx context.Context) error {
+// recorderRule says how many nodes must have synced a change before it is acknowledged. The change applies in either case.
+type recorderRule uint8
+
+const (
+	// anyRecorders is for removals and the resumption of repair, which must succeed while most nodes are down.
+	anyRecorders recorderRule = iota
+	// recorderQuorum requires recovery.CountRequiredRecorders.
+	recorderQuorum
+)
+
+// syncChange returns once the running nodes have synced the state.
+func (c *controller) syncChange(ctx context.Context, rule recorderRule) error {
 	if err := c.waitForRecorders(etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes) + 1); err != nil {
 		return err
 	}
-	c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt)
+	syncedCount := c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt)
+	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountRequiredRecorders)
+	if rule == recorderQuorum && syncedCount < requiredCount {
+		return c.newUnsyncedError(fmt.Sprintf(
+			"%d nodes have recorded it, expected %d; start more nodes, and repeat the command", syncedCount, requiredCount))
+	}
 	return nil
 }
 
 // addSyncRound follows a successful change with syncChange.
 func addSyncRound[Request, Reply any](
-	c *controller, handle func(context.Context, caller, *Request) (*Reply, error),
+	c *controller, rule recorderRule, handle func(context.Context, caller, *Request) (*Reply, error),
 ) func(context.Context, caller, *Request) (*Reply, error) {
 	return func(ctx context.Context, from caller, request *Request) (*Reply, error) {
 		reply, err := handle(ctx, from, request)
 		if err != nil {
 			return nil, err
 		}
-		return reply, c.syncChange(ctx)
+		return reply, c.syncChange(ctx, rule)
 	}
 }
 

@@ -147,7 +147,7 @@ func TestNewLeaderAcknowledgesNoChangeBeforeTheNodesHaveCalled(t *testing.T) {
 		}
 		c.health.Liveness.RecordCheck(time.Now())
 		var refusal *api.Error
-		require.ErrorAs(t, c.syncChange(t.Context()), &refusal)
+		require.ErrorAs(t, c.syncChange(t.Context(), anyRecorders), &refusal)
 		require.Equal(t, api.ErrOutcomeUnknown, refusal.Code)
 		require.Equal(t, c.peers.Config.AdvertiseAddress, refusal.Leader)
 
@@ -155,6 +155,6 @@ func TestNewLeaderAcknowledgesNoChangeBeforeTheNodesHaveCalled(t *testing.T) {
 			time.Sleep(health.MonitorInterval)
 			c.health.Liveness.RecordCheck(time.Now())
 		}
-		require.NoError(t, c.syncChange(t.Context()), "the node has had the time to call")
+		require.NoError(t, c.syncChange(t.Context(), anyRecorders), "the node has had the time to call")
 	})
 }
