@@ -47,11 +47,11 @@ func measureSegments(c *clustertest.Cluster, node string) (byteCount int64) {
 	return byteCount
 }
 
-func waitUntilSegmentsBelow(t *testing.T, c *clustertest.Cluster, nodes []string, limit int64) {
+func waitUntilSegmentsAreFreed(t *testing.T, c *clustertest.Cluster, nodes []string) {
 	t.Helper()
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		for _, node := range nodes {
-			require.Less(collect, measureSegments(c, node), limit, node)
+			require.Less(collect, measureSegments(c, node), int64(maxIdleSegmentBytes), node)
 		}
 	}, clustertest.ConvergenceTimeout, pollInterval)
 }
@@ -96,7 +96,7 @@ func TestCollection(t *testing.T) {
 			})
 		}
 	})
-	waitUntilSegmentsBelow(t, c, nodes, maxIdleSegmentBytes)
+	waitUntilSegmentsAreFreed(t, c, nodes)
 	requireFiles(t, c, "overwritten", map[string][]byte{"file": []byte("current")})
 	c.WaitHealthy()
 }

@@ -37,7 +37,7 @@ func TestDeletionWithoutQuorumFreesTheSpace(t *testing.T) {
 	c.Kill("controller-0")
 	c.Start("controller-0")
 	c.Start(absent)
-	waitUntilSegmentsBelow(t, c, holders, maxIdleSegmentBytes)
+	waitUntilSegmentsAreFreed(t, c, holders)
 
 	// The status covers only groups with allocations, so their count exceeds that of the groups.
 	fillAllocations(t, c, 40).requireReadable(t, c)

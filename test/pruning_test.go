@@ -22,10 +22,10 @@ func TestSpaceIsFreedWhileTwoMembersAreDown(t *testing.T) {
 	contents := map[string][]byte{"replaced": []byte("current")}
 	putFile(t, allocation, "replaced", contents["replaced"])
 	c.MustRun("allocation", "set", "film", "--retention", "0", "--force")
-	waitUntilSegmentsBelow(t, c, members[2:], maxIdleSegmentBytes)
+	waitUntilSegmentsAreFreed(t, c, members[2:])
 
 	c.Start(members[:2]...)
-	waitUntilSegmentsBelow(t, c, members[:2], maxIdleSegmentBytes)
+	waitUntilSegmentsAreFreed(t, c, members[:2])
 	c.WaitHealthy()
 	c.Kill(members[2:6]...)
 	requireFiles(t, c, "film", contents)

@@ -355,7 +355,8 @@ func getEncodedKeySize(key *string) int { return 3 + len(*key) }
 
 func (h *Change) getEncodedSize() int {
 	size := changeEncodedSize + len(h.Path) + len(h.Source) + sumSizes(h.Attributes, (*Attribute).getEncodedSize) +
-		sumSizes(h.Content.Staged, (*Blob).getEncodedSize) + partEncodedSize*len(h.Parts) + pieceEncodedSize*len(h.Pieces) + h.Lock.getEncodedSize()
+		sumSizes(h.Content.Staged, (*Blob).getEncodedSize) + partEncodedSize*len(h.Parts) + pieceEncodedSize*len(h.Pieces) +
+		h.Lock.getEncodedSize()
 	if h.Kind.hasField(fieldUpload) {
 		size += uploadEncodedSize
 	}
