@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -58,6 +59,14 @@ func TestPromisesHoldDuringOperatorProcedures(t *testing.T) {
 			runEpisodes(t, episodes)
 		})
 	}
+}
+
+func TestMountsKeepSavesUnderFaults(t *testing.T) {
+	if err := injector.CheckMountSupport(); err != nil && os.Getenv("OSTRAKA_REQUIRE_FUSE") == "" {
+		t.Skipf("a prerequisite of the mounts is missing: %v", err)
+	}
+	t.Parallel()
+	runEpisodes(t, "mounts,quorum-loss,kill-all")
 }
 
 // TestExistingCluster follows the procedure for real machines, where the faults come from outside.

@@ -73,6 +73,7 @@ func Check(directory string, options Options) (*Report, error) {
 func scanRecord(directory string, options Options, faults *faultIndex, shards *shardSet, report *Report) error {
 	availability, statuses := &availabilityChecker{faults, report}, newStatusChecker(faults, report)
 	allocations, catalog := newAllocationChecker(report), newCatalogChecker(report)
+	mounts := &mountChecker{report, map[string]*mountFile{}}
 	err := record.Scan(directory, record.Visitor{
 		OnInvoke: allocations.noteInvocation,
 		OnReturn: func(operation *record.Operation) {
@@ -87,6 +88,7 @@ func scanRecord(directory string, options Options, faults *faultIndex, shards *s
 			shards.addOperation(operation)
 		},
 		OnInspection: allocations.noteInspection,
+		OnMount:      mounts.noteOperation,
 	})
 	if faults != nil {
 		availability.checkFailedActions()
@@ -95,6 +97,7 @@ func scanRecord(directory string, options Options, faults *faultIndex, shards *s
 	if !options.SkipFinal {
 		allocations.checkConvergence(catalog.mustExist)
 		statuses.checkRecovery()
+		mounts.checkFiles()
 	}
 	return err
 }

@@ -38,6 +38,7 @@ const (
 	RuleProcessFailure    Rule = "P7 process crashed or did not recover"
 	RuleLowRedundancy     Rule = "P2 acknowledged content unreadable after 1 further loss"
 	RuleMissedConflict    Rule = "P5 upload replaced a write that it overlapped"
+	RuleLostConflictCopy  Rule = "refused save has no conflict copy"
 	RuleEarlyPruning      Rule = "version pruned within its retention"
 	RuleLostAllocation    Rule = "P1 allocation lost"
 	RuleRevivedAllocation Rule = "P1 deleted allocation exists"
@@ -170,12 +171,16 @@ func (r *Report) countOperation(operation *record.Operation) {
 	if request.IsFinal {
 		name = "final " + string(request.Kind)
 	}
+	r.countOutcome(name, operation.Response.Outcome)
+}
+
+func (r *Report) countOutcome(name string, outcome record.Outcome) {
 	if r.Outcomes[name] == nil {
 		r.Outcomes[name] = map[record.Outcome]int{}
 	}
-	r.Outcomes[name][operation.Response.Outcome]++
+	r.Outcomes[name][outcome]++
 	r.OperationCount++
-	if operation.Response.Outcome.IsAnswer() {
+	if outcome.IsAnswer() {
 		r.AnswerCount++
 	}
 }

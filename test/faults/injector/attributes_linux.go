@@ -16,11 +16,11 @@ func makeHostAttributes() *syscall.SysProcAttr {
 	return attributes
 }
 
-// makeRouterAttributes adds a user namespace for an unprivileged user, in which that user may configure the network.
+// makeRouterAttributes adds a user namespace for an unprivileged user, in which that user may configure the network, and mount.
 func makeRouterAttributes() (*syscall.SysProcAttr, error) {
 	attributes := makeHostAttributes()
 	if os.Geteuid() != 0 {
-		attributes.Cloneflags |= syscall.CLONE_NEWUSER
+		attributes.Cloneflags |= syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS
 		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}

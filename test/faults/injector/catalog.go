@@ -15,7 +15,7 @@ type episode struct {
 	expectedCounts []string
 }
 
-var episodes = []episode{
+var episodes = append([]episode{
 	{"minority", false, (*injector).disableMinority, nil},
 	{"rotation", false, (*injector).rotateMinority, nil},
 	{"lost-commit", false, (*injector).loseCommits, []string{"kill node", "group-kill"}},
@@ -43,7 +43,7 @@ var episodes = []episode{
 	{"controllers-backup", false, (*injector).restoreControllersFromBackup, []string{"back up", "wipe controller"}},
 	{"controllers-empty", false, (*injector).wipeAllControllers, []string{"wipe controller"}},
 	{"controllers-drain", false, (*injector).loseControllersDuringDrain, drainActions},
-}
+}, mountEpisodes...)
 
 var drainActions = []string{"add node", "drain", "remove drained node"}
 

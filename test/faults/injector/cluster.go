@@ -31,6 +31,8 @@ type cluster struct {
 	// network is nil if all processes share the loopback interface.
 	network                               *network
 	controllers, nodes, gateways, clients []*process
+	// mounts and mountClients are empty unless an episode needs them. No fault hits the latter.
+	mounts, mountClients []*process
 	// spares provide the hosts and addresses for new nodes. A removed node becomes one.
 	spares []*process
 	// removedNodes have exited for good.
@@ -42,7 +44,11 @@ type cluster struct {
 
 func (c *cluster) getServers() []*process { return slices.Concat(c.controllers, c.nodes, c.gateways) }
 
-func (c *cluster) getProcesses() []*process { return slices.Concat(c.getServers(), c.clients) }
+func (c *cluster) getProcesses() []*process {
+	return slices.Concat(c.getServers(), c.clients, c.mounts)
+}
+
+func (c *cluster) getWorkloads() []*process { return slices.Concat(c.clients, c.mountClients) }
 
 // createCluster creates the hosts and the credentials, and starts nothing.
 func createCluster(config Config) (c *cluster, err error) {
@@ -56,6 +62,9 @@ func createCluster(config Config) (c *cluster, err error) {
 		c.addProcesses(config, &c.controllers, roleController, controllerCount), c.addProcesses(config, &c.nodes, roleNode, record.MemberCount),
 		c.addProcesses(config, &c.gateways, roleGateway, gatewayCount), c.addProcesses(config, &c.clients, roleClient, workload.ClientCount),
 		c.addProcesses(config, &c.spares, roleNode, spareCount))
+	if err == nil && slices.ContainsFunc(config.Episodes, NeedsMounts) {
+		err = c.addMounts(config)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -151,16 +160,27 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	if err := c.waitUntilServing(ctx, c.getServers()); err != nil {
 		return err
 	}
-	return c.startClients(ctx)
-}
-
-func (c *cluster) startClients(ctx context.Context) error {
-	if err := applyToAll(c.clients, (*process).start); err != nil {
+	if err := c.startProcesses(ctx, c.mounts); err != nil {
 		return err
 	}
-	return c.waitUntilServing(ctx, c.clients)
+	if err := c.startClients(ctx); err != nil {
+		return err
+	}
+	return c.waitUntilServing(ctx, c.mountClients)
+}
+
+// startClients does not wait for the mounts' client, which is ready only after a write.
+func (c *cluster) startClients(ctx context.Context) error {
+	return errors.Join(applyToAll(c.mountClients, (*process).start), c.startProcesses(ctx, c.clients))
+}
+
+func (c *cluster) startProcesses(ctx context.Context, processes []*process) error {
+	if err := applyToAll(processes, (*process).start); err != nil {
+		return err
+	}
+	return c.waitUntilServing(ctx, processes)
 }
 
 func (c *cluster) stopClients(ctx context.Context) error {
-	return applyToAll(c.clients, func(child *process) error { return child.terminate(ctx) })
+	return applyToAll(c.getWorkloads(), func(child *process) error { return child.terminate(ctx) })
 }

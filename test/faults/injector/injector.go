@@ -224,8 +224,8 @@ func (i *injector) finishRun() error {
 		failures = append(failures, i.script.Close())
 	}
 	servers := slices.Concat(i.getServers(), i.removedNodes)
-	failures = append(failures, applyToAll(i.clients, (*process).kill), applyToAll(servers, (*process).kill),
-		applyToAll(slices.Concat(servers, i.clients), (*process).checkLog))
+	failures = append(failures, applyToAll(i.mounts, removeMount), applyToAll(i.getWorkloads(), (*process).kill),
+		applyToAll(servers, (*process).kill), applyToAll(slices.Concat(servers, i.getWorkloads(), i.mounts), (*process).checkLog))
 	for _, failure := range failures {
 		if failure != nil {
 			i.timeline.Failures = append(i.timeline.Failures, failure.Error())

@@ -24,6 +24,7 @@ const (
 	roleNode       role = "node"
 	roleGateway    role = "gateway"
 	roleClient     role = "client"
+	roleMount      role = "mount"
 )
 
 // process is a server or a client, through all its restarts.
@@ -44,8 +45,9 @@ type process struct {
 	// exited is closed after exitError is set.
 	exited    chan struct{}
 	exitError error
-	// ready is closed when the process prints a line, or exits. Only a client prints one.
-	ready chan struct{}
+	// ready is closed when the process prints a line, or exits. Only a client or a mount prints one. hasPrinted is then valid.
+	ready      chan struct{}
+	hasPrinted bool
 }
 
 func newCommand(prefix []string, arguments ...string) *exec.Cmd {
@@ -73,7 +75,7 @@ func (p *process) start() error {
 	exited, ready := make(chan struct{}), make(chan struct{})
 	p.command, p.exited, p.ready = command, exited, ready
 	go func() {
-		bufio.NewScanner(output).Scan()
+		p.hasPrinted = bufio.NewScanner(output).Scan()
 		close(ready)
 		p.exitError = command.Wait()
 		close(exited)

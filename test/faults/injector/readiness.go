@@ -46,6 +46,8 @@ func (c *cluster) waitUntilServing(ctx context.Context, processes []*process) er
 			case <-ctx.Done():
 				err = ctx.Err()
 			}
+		case roleMount:
+			err = waitForMount(ctx, target)
 		case roleNode:
 		}
 		if err != nil {

@@ -11,11 +11,12 @@ import (
 type Event struct {
 	Time int64 `json:"time"`
 	// ID links a Response to its Request, within one file.
-	ID         uint64      `json:"id,omitempty"`
-	Header     *Header     `json:"header,omitempty"`
-	Request    *Request    `json:"request,omitempty"`
-	Response   *Response   `json:"response,omitempty"`
-	Inspection *Inspection `json:"inspection,omitempty"`
+	ID         uint64          `json:"id,omitempty"`
+	Header     *Header         `json:"header,omitempty"`
+	Request    *Request        `json:"request,omitempty"`
+	Response   *Response       `json:"response,omitempty"`
+	Inspection *Inspection     `json:"inspection,omitempty"`
+	Mount      *MountOperation `json:"mount,omitempty"`
 }
 
 // Header starts each file.

@@ -24,6 +24,7 @@ type Visitor struct {
 	// arrives at the end of its file, with OutcomeUnknown and Returned set to Never.
 	OnReturn     func(*Operation)
 	OnInspection func(*Inspection)
+	OnMount      func(*MountOperation)
 }
 
 // source is the unread part of one file.
@@ -161,6 +162,8 @@ func (m *merger) visitEvent(file *source, event *Event) error {
 		m.finishOperation(file, event.ID, event.Time, *event.Response)
 	case event.Inspection != nil && m.visitor.OnInspection != nil:
 		m.visitor.OnInspection(event.Inspection)
+	case event.Mount != nil && m.visitor.OnMount != nil:
+		m.visitor.OnMount(event.Mount)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -80,11 +81,13 @@ func RecordConvergence(ctx context.Context, connection *client.Client, recordDir
 
 // RecordReadBack lists each directory that the record has a write for, reads all its paths once, and adds that to the record.
 func RecordReadBack(ctx context.Context, connection *client.Client, recordDirectory string) error {
-	directories := map[record.Directory]bool{}
+	directories, mountedAllocations := map[record.Directory]bool{}, map[string]bool{}
 	err := record.Scan(recordDirectory, record.Visitor{OnInvoke: func(operation *record.Operation) {
 		if operation.Request.IsWrite() {
 			directories[operation.Request.Directory] = true
 		}
+	}, OnMount: func(operation *record.MountOperation) {
+		mountedAllocations[filepath.Dir(operation.Path)] = true
 	}})
 	if err != nil {
 		return err
@@ -105,6 +108,9 @@ func RecordReadBack(ctx context.Context, connection *client.Client, recordDirect
 	group.SetLimit(readBackConcurrency)
 	for directory := range directories {
 		group.Go(func() error { return readDirectory(ctx, writer, nativeFrontend{connection}, directory) })
+	}
+	for name := range mountedAllocations {
+		group.Go(func() error { return readMountFiles(ctx, writer, connection.Allocation(name)) })
 	}
 	return errors.Join(err, group.Wait(), ctx.Err(), writer.Close())
 }

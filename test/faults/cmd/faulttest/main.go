@@ -15,7 +15,8 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "faulttest", Short: "Check Ostraka's promises under load and faults", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newWorkloadCommand(), newConvergeCommand(), newReadBackCommand(), newCheckCommand())
+	root.AddCommand(newRunCommand(), newWorkloadCommand(), newMountWorkloadCommand(),
+		newConvergeCommand(), newReadBackCommand(), newCheckCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

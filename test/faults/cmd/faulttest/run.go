@@ -49,6 +49,10 @@ func newRunCommand() *cobra.Command {
 			fmt.Fprintf(command.OutOrStdout(),
 				"WARNING: no partitions are injected; they need Linux, iproute2, nsenter, and root or user namespaces: %v\n", err)
 		}
+		if err := injector.CheckMountSupport(); err != nil && !flags.Changed("episodes") {
+			fmt.Fprintf(command.OutOrStdout(), "WARNING: no mounts are tested: %v\n", err)
+			config.Episodes = slices.DeleteFunc(config.Episodes, injector.NeedsMounts)
+		}
 		return runFaultTest(command, config)
 	}
 	return command

@@ -71,6 +71,20 @@ func newWorkloadCommand() *cobra.Command {
 	return command
 }
 
+func newMountWorkloadCommand() *cobra.Command {
+	var recordDirectory string
+	command := &cobra.Command{
+		Use: "mount-workload DIRECTORY...", Short: "Load mounts that show all allocations, and record the operations, until SIGTERM",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, directories []string) error {
+			announce := func() { fmt.Fprintln(command.OutOrStdout(), "each method has succeeded on each mount") }
+			return workload.RunMountClient(command.Context(), recordDirectory, directories, announce)
+		},
+	}
+	addRecordFlag(command, &recordDirectory)
+	return command
+}
+
 // runClients runs the client with selectedIndex, or all if that is negative.
 func runClients(ctx context.Context, config workload.Config, selectedIndex int, output io.Writer) error {
 	group, ctx := errgroup.WithContext(ctx)
