@@ -1,11 +1,11 @@
 # Journal
 
 Each entry has one decision: the problem, the options with their numbers, the wrong guesses, and the choice. Entries are not rewritten, so earlier ones use earlier package names and figures.
-An entry is *current*, *superseded* by a later one, or a *record* of release 0.1.0. The [docs](../README.md#documentation) describe the product as it is.
+An entry is *current*, *superseded* by a later one, or a *record* of a measurement or review. The [docs](../README.md#documentation) describe the product as it is.
 
 ## Bug fixes
 
-These are later than the entries below, and prevail where they differ.
+These fixes precede format 3. They prevail over the entries from before them.
 
 | Entry | Content |
 |---|---|
@@ -20,12 +20,17 @@ These are later than the entries below, and prevail where they differ.
 |---|---|---|
 | [commit-rule](commit-rule.md) | Decide on all ten accepts, or on seven certificates | Current |
 | [history-layout](history-layout.md) | The keys and limits of the replicated state | Current |
-| [conflicts](conflicts.md) | Base versions and batch times come from the members' replies | Current |
+| [conflicts](conflicts.md) | Base versions and batch times come from the members' replies | Superseded in part by [conflict-rule.md](conflict-rule.md), for base versions |
 | [durability-at-commit](durability-at-commit.md) | Confirm seven holders of each stripe before each attempt | Current |
 | [handover](handover.md) | A drained member hands over its whole state | Current |
 | [recovery-congestion](recovery-congestion.md) | A window for each group limits recoveries | Current |
-| [collection](collection.md) | Committed prunes free space, by ages in uptime | Current |
+| [collection](collection.md) | Committed prunes free space, by ages in uptime | Superseded in part by [pruning.md](pruning.md), for the conditions of a prune and the ages of versions |
 | [access](access.md) | A grant reaches back to the version at which it was given | Current |
+| [format-3](format-3.md) | Stored types have tagged fields, and files have identities | Current |
+| [conflict-rule](conflict-rule.md) | Members decide each conflict from exact evidence | Current |
+| [old-disks](old-disks.md) | A restarted member's lack of a batch is no evidence | Current |
+| [pruning](pruning.md) | A prune needs a deletion, or 8 fragments of the successor | Current |
+| [data-allocations](data-allocations.md) | A large allocation stores content in other groups | Current |
 
 ## Engine and transport
 
@@ -55,20 +60,28 @@ These are later than the entries below, and prevail where they differ.
 | [repair-throttle](repair-throttle.md) | Repair gets an adaptive share of a core | Current |
 | [repair-empty-node](repair-empty-node.md) | Rebuilding an empty node | Current |
 | [repair-return](repair-return.md) | The foreground while nodes return | Current |
+| [repair-packages](repair-packages.md) | Repair is divided into packages that own their state | Current |
+| [release-lineage](release-lineage.md) | A replica is erased only if the members' lineage has its last batch | Current |
+| [scrub-by-blob](scrub-by-blob.md) | The scrub reads by blob, and three peers confirm each page | Current |
+| [stragglers-in-a-quorum](stragglers-in-a-quorum.md) | Why writes stall when stragglers become part of the quorum | Current |
 
 ## Control plane
 
 | Entry | Decision | Status |
 |---|---|---|
 | [control-plane](control-plane.md) | Controllers embed etcd, and mirror it in memory | Superseded in part by [controller-recovery.md](controller-recovery.md), for controllers that have lost state |
-| [controller-recovery](controller-recovery.md) | Controllers recover their state from the nodes | Current |
+| [controller-recovery](controller-recovery.md) | Controllers recover their state from the nodes | Superseded in part by [recovery-without-force.md](recovery-without-force.md), for the forced recovery |
 | [etcd-maintenance](etcd-maintenance.md) | Peer addresses come from the flags, and the database reclaims its space | Current |
 | [placement](placement.md) | Groups reuse member sets | Current |
 | [membership](membership.md) | Drains, replacement and rebalancing | Superseded in part by [handover.md](handover.md), for the end of a copy and the release of former members |
 | [slow-node-drain](slow-node-drain.md) | Naming and draining a slow node | Superseded in part by [handover.md](handover.md), for the end of a drain |
 | [status](status.md) | A survey in two rounds proves redundancy under writes | Superseded in part by [health-model.md](health-model.md), for what counts as healthy |
-| [health-model](health-model.md) | The health derives from one list of findings | Current |
+| [health-model](health-model.md) | The health derives from one list of findings | Superseded in part by [status-evidence.md](status-evidence.md), for the evidence that a verdict needs |
 | [operations](operations.md) | Metrics, shutdown and the dashboard | Superseded in part by [health-model.md](health-model.md), for metrics and alerts |
+| [control-plane-packages](control-plane-packages.md) | The controller is divided into packages that own their state | Current |
+| [recovery-without-force](recovery-without-force.md) | A recovery waits until each holder is heard or declared lost | Current |
+| [control-changes-on-nodes](control-changes-on-nodes.md) | Nodes sync keys, grants and the pause of repair | Current |
+| [status-evidence](status-evidence.md) | The status asserts only what it has measured | Current |
 
 ## Interfaces
 
@@ -80,7 +93,10 @@ These are later than the entries below, and prevail where they differ.
 | [s3-multipart-and-copy](s3-multipart-and-copy.md) | Uploads live in the history, and copies share fragments | Superseded in part by [conflicts.md](conflicts.md), for overlapping uploads, and by [durability-at-commit.md](durability-at-commit.md) for copies |
 | [s3-clients](s3-clients.md) | Which headers the gateway ignores | Current |
 | [trees-and-history](trees-and-history.md) | Stored trees, restores and admin-only changes | Superseded in part by [working-copies.md](working-copies.md), for `get -r` and `put -r`, and by [access.md](access.md) for admin-only changes |
-| [working-copies](working-copies.md) | `get -r` and `put -r` record what they transferred | Current |
+| [working-copies](working-copies.md) | `get -r` and `put -r` record what they transferred | Superseded in part by [working-copy-record.md](working-copy-record.md), for the location of the record |
+| [working-copy-record](working-copy-record.md) | A working copy contains its record, its intents and a trash | Current |
+| [s3-calls](s3-calls.md) | One S3 call is one write, from its arrival in the kernel | Current |
+| [mount](mount.md) | The mount, with its conflicts, range writes and locks | Current |
 
 ## Tests and reviews
 
@@ -100,6 +116,9 @@ These are later than the entries below, and prevail where they differ.
 | [review](review.md) | A review of the code around the protocol | Record |
 | [design-review](design-review.md) | A review of the design before 0.1.0 | Record |
 | [newcomer](newcomer.md) | Following the docs as a first-time user | Record |
+| [independent-test-control-changes](independent-test-control-changes.md) | An attempt to lose changes of keys | Current |
+| [independent-test-s3-calls](independent-test-s3-calls.md) | An attempt to apply an S3 call twice or late | Current |
+| [independent-test-working-copies](independent-test-working-copies.md) | An attempt to make working copies lose files | Current |
 
 ## Measurements
 
@@ -110,3 +129,4 @@ These are later than the entries below, and prevail where they differ.
 | [roofline](roofline.md) | The limits of one machine | Record |
 | [throughput](throughput.md) | Throughput on one machine | Record |
 | [tail-latency](tail-latency.md) | Tail latency on many machines | Record |
+| [cost-of-format-3](cost-of-format-3.md) | What format 3 and the rules against losses cost | Record |
