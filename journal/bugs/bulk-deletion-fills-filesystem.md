@@ -2,6 +2,8 @@
 
 Status: open
 
+The member [now frees the pruned fragments](../pruning.md#absent-and-full-members), by a simpler rule than that of the patch below. It can still stay behind.
+
 Found by an independent test by a model. Reproduced with 10,000 paths of 400 bytes, and one node on a tmpfs of 64 MiB with 1.8 MiB free.
 
 **Symptom.** After `rm -r` and its prune, the member stayed full and behind. After the allocation's deletion, its store waited for space.
