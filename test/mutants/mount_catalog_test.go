@@ -7,9 +7,14 @@ const (
 	locksFile  = "replication/history/locks.go"
 
 	rangeReferencesTest = "internal/replication/history.TestRangeWritesComposeTheirPiecesAndReleaseEachBlobOnce"
+	mountSchedulesTest  = "internal/testing/sim.TestRangeWritesAndLocks"
 	leaseExpiryTest     = "internal/replication/history.TestOnlyAConflictingRequestBreaksAnExpiredLease"
 	delayedLockTest     = "internal/replication/history.TestDelayedLockRequestsNeitherUndoNorReviveALock"
 )
+
+var repeatedWriteGetsNewID = []edit{
+	{"engine/router/write.go", "w.retryAfterDelay(now, minAttemptTimeout)", "w.assignID(); w.retryAfterDelay(now, minAttemptTimeout)"},
+}
 
 var _ = registerMutants([]mutant{
 	// A range write keeps, and confirms, the content that it does not replace.
@@ -20,9 +25,8 @@ var _ = registerMutants([]mutant{
 		{"engine/staging/shared_content.go", "&& change.SharesContent()", "&& change.Kind == history.ChangeCopy"},
 	}},
 	// A write that outlasts an outage applies once.
-	{"repeated-write-gets-new-id", "internal/engine/router.TestWriteWithRetryDeadlineKeepsItsID", []edit{
-		{"engine/router/write.go", "w.retryAfterDelay(now, minAttemptTimeout)", "w.assignID(); w.retryAfterDelay(now, minAttemptTimeout)"},
-	}},
+	{"repeated-write-gets-new-id", "internal/engine/router.TestWriteWithRetryDeadlineKeepsItsID", repeatedWriteGetsNewID},
+	{"repeated-write-gets-new-id-in-simulator", mountSchedulesTest, repeatedWriteGetsNewID},
 	// A lookup waits for a tentative link or directory.
 	{"lookup-ignores-tentative-fallbacks", "internal/replication/history.TestFallbacksResolveLinksAndDirectories", []edit{
 		{"replication/history/effects.go", " || e.affectsFallbacks(query)", ""},

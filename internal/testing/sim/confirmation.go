@@ -73,7 +73,7 @@ func (m *allocationModel) recordContent(batch *history.SealedBatch, decided *his
 	if result.Duplicate || isStale {
 		return
 	}
-	e.extents = m.listNewExtents(o, batch.Version)
+	e.extents = slices.DeleteFunc(m.listNewExtents(o, batch.Version), func(extent history.Extent) bool { return extent.IsHole() })
 	for _, extent := range e.extents {
 		blob := m.getBlob(extent.Blob.ID)
 		blob.confirmingWrites = append(blob.confirmingWrites, o)
@@ -86,7 +86,7 @@ func (m *allocationModel) listNewExtents(o *operation, version uint64) (extents 
 	for _, blob := range change.Content.Staged {
 		extents = append(extents, history.Extent{Blob: blob, Length: blob.Size})
 	}
-	if len(extents) > 0 {
+	if len(extents) > 0 && change.Kind != history.ChangeWriteRanges {
 		return extents
 	}
 	if change.Kind == history.ChangeCopyPart {
@@ -121,7 +121,7 @@ func (m *allocationModel) checkConfirmation(o *operation) {
 		return
 	}
 	holderCount := m.countHoldersBeforeLastAttempt(e, extents)
-	isRepeatedCopy := e.attemptCount > 1 && (kind == history.ChangeCopy || kind == history.ChangeCopyPart)
+	isRepeatedCopy := e.attemptCount > 1 && (kind == history.ChangeCopy || kind == history.ChangeCopyPart || kind == history.ChangeWriteRanges)
 	if holderCount < cluster.WriteQuorum && (isRepeatedCopy || (kind == history.ChangeRestorePrefix && m.isListingConfirmed(o, extents))) {
 		holderCount = m.countHoldersAfterLastAttempt(e, extents)
 	}

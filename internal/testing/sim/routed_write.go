@@ -14,6 +14,9 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
+// mountTimeout is the time for which the writes of a mount outlast an outage.
+const mountTimeout = 10 * time.Second
+
 // routedWrite is one call of router.Router.Commit. The router chooses
 // the operation's IDs, so a unique author identifies all of its copies.
 type routedWrite struct {
@@ -30,6 +33,9 @@ func (c *client) commitWrite(o *operation, write router.Write, done func(history
 	author := write.Submission.Operation.Author + o.submission.Operation.ID.String()
 	write.Allocation, write.Submission.Operation.Author, write.Confirm = c.model.id, author, w.observeConfirmations(write.Confirm)
 	write.Submission.Operation.Changes = slices.Clone(write.Submission.Operation.Changes)
+	if kind := write.Submission.Operation.Changes[0].Kind; kind == history.ChangeWriteRanges || kind == history.ChangeSetLock {
+		write.RetryDeadline = c.env.Clock.GetElapsed() + mountTimeout
+	}
 	c.model.routedWrites[author] = w
 	o.unresolvedCount++
 	c.pendingCount++
