@@ -103,17 +103,22 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 		f.runLocked(n.detachFromParent)
 		return errOutdatedNode
 	}
-	var isFenced bool
+	var err error
 	f.runLocked(func() {
-		if isFenced = h.isFenced; !isFenced && n.edit == nil {
+		switch {
+		case h.isFenced:
+			err = engine.ErrLockLost
+		case h.hasLostAppends:
+			err, h.hasLostAppends = syscall.EIO, false
+		case n.edit == nil:
 			f.beginEdit(n, h.opener)
 		}
 	})
-	if isFenced {
-		return engine.ErrLockLost
+	if err != nil {
+		return err
 	}
 	e := n.edit
-	err := change.apply(ctx, e)
+	err = change.apply(ctx, e)
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -33,6 +33,8 @@ type fileHandle struct {
 	unreadBase stamp
 	hasWritten bool
 	flockType  uint32
+	// hasLostAppends means that bytes which the handle has appended were dropped. Its next write fails, or the file would have a gap.
+	hasLostAppends bool
 	// isFenced means that the opener has lost a lock while the handle was open.
 	isFenced bool
 }

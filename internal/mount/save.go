@@ -159,7 +159,12 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 	// A repetition could add the same bytes again.
 	if e.isAppend && errors.Is(err, engine.ErrOutcomeUnknown) {
 		f.dropEdit(n)
-		f.runLocked(func() { n.failure = syscall.EIO })
+		f.runLocked(func() {
+			n.failure = syscall.EIO
+			for _, h := range n.handles {
+				h.hasLostAppends = h.hasWritten
+			}
+		})
 	}
 	return err
 }

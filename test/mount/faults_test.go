@@ -102,6 +102,40 @@ func TestLostQuorum(t *testing.T) {
 	require.DirExists(t, f.second.getPath("directory"))
 }
 
+// TestAppendsLeaveNoSilentGap pauses the nodes, so that the mount cannot tell whether they have applied its append.
+func TestAppendsLeaveNoSilentGap(t *testing.T) {
+	c := startCluster(t)
+	f := newFixture(t, c, "--timeout", "1s")
+	c.WaitHealthy()
+	appender := exec.CommandContext(t.Context(), "sh", "-c", `exec dd bs=100 oflag=append conv=notrunc of="$0"`, f.first.getPath("log"))
+	input, err := appender.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, appender.Start())
+	appendText := func(text string) {
+		_, err := io.WriteString(input, text)
+		require.NoError(t, err)
+	}
+	readStoredFile := func() string {
+		content, _, _ := f.Get(t.Context(), "log")
+		return string(content)
+	}
+	appendText("1")
+	waitUntil(t, func() bool { return readStoredFile() == "1" })
+	nodes := []string{"node-0", "node-1", "node-2", "node-3"}
+	c.Pause(nodes...)
+	appendText("2")
+	waitUntil(t, func() bool { return strings.Contains(f.first.readLog(), "save failed") })
+	c.Resume(nodes...)
+	c.WaitHealthy()
+	appendText("3")
+	require.NoError(t, input.Close())
+	if appender.Wait() == nil {
+		require.Equal(t, "123", readStoredFile())
+	} else {
+		require.Contains(t, []string{"1", "12"}, readStoredFile())
+	}
+}
+
 func TestKilledMount(t *testing.T) {
 	f := newFixture(t, startCluster(t))
 	editor := f.first.startShell()
