@@ -14,6 +14,9 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
+// sambaAttribute is read by Samba for each file and directory that it opens.
+const sambaAttribute = "user.DOSATTRIB"
+
 // reservedAttributes stand for those that a later save adds, which must not fail for lack of space.
 var reservedAttributes = []history.Attribute{{Value: string(make([]byte, 256))}, {}, {}}
 
@@ -34,6 +37,9 @@ func copyValue(output, value []byte) (uint32, error) {
 func (f *fileSystem) GetXAttr(interrupted <-chan struct{}, header *fuse.InHeader, name string, output []byte) (size uint32, _ fuse.Status) {
 	if _, isStored := posixattr.GetExtendedKey(name); !isStored {
 		return 0, fuse.ENOTSUP
+	}
+	if name == sambaAttribute {
+		f.isUsedBySamba.Store(true)
 	}
 	status := f.serveRequest(interrupted, header, func(ctx context.Context, n *node) error {
 		attributes, err := f.readAttributes(ctx, n)

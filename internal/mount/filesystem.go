@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,6 +42,9 @@ type fileSystem struct {
 	spool     content.SpoolSpace
 	threads   threadTable
 	metrics   metrics
+	// isUsedBySamba stops the kernel from caching the names of files. Samba opens a file with O_PATH, and then again through
+	// that descriptor, so the kernel cannot repeat the lookup of an outdated name.
+	isUsedBySamba atomic.Bool
 
 	mutex          sync.Mutex
 	lastID         uint64

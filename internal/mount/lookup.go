@@ -78,7 +78,7 @@ func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 	out.NodeId = n.id
 	f.fillAttributes(n, &out.Attr)
 	out.SetAttrTimeout(n.entry.getRemainingTimeout())
-	if mayCacheName {
+	if mayCacheName && (n.fileType.IsDir() || !f.isUsedBySamba.Load()) {
 		out.SetEntryTimeout(out.AttrTimeout())
 		n.cachedAt = time.Now()
 	} else if time.Since(n.cachedAt) > cacheTimeout {

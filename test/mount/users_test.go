@@ -25,7 +25,9 @@ func requireRoot(t *testing.T) {
 
 func TestPrivilegedSetups(t *testing.T) {
 	requireRoot(t)
-	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk})
+	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
+		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba,
+	})
 }
 
 func (f *fixture) startSharedMount() *mount {
