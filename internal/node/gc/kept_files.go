@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -24,6 +25,10 @@ type releasePass struct {
 	// horizon is that of the state at the start. Each file that the pass checks follows all that were kept up to it.
 	horizon  uint64
 	nextPath string
+	// isScanned is set once a page has included the last path.
+	isScanned bool
+	// released has the paths of the last release. Its work limit may have left some of their files.
+	released []string
 	// cause describes the first path that stays kept.
 	cause error
 	// lostDigest covers the current files that cannot be rebuilt. lostPaths has up to keptPageLength of their paths.
@@ -73,14 +78,7 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 		done(nil, true)
 		return
 	}
-	var page []history.KeptPath
-	for kept := range history.ScanKeptPaths(snapshot, allocation, pass.nextPath) {
-		if pass.nextPath = kept.Path; len(page) == keptPageLength || check.rangeCount >= wire.MaxCheckedRanges {
-			break
-		}
-		page = append(page, kept)
-		check.addFile(kept.Current)
-	}
+	page := pass.loadNextPage(snapshot, check)
 	snapshot.Close()
 	check.countHolders(func() {
 		var released []string
@@ -91,8 +89,31 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 				pass.recordBlocked(kept, counts)
 			}
 		}
-		done(released, len(page) == 0 || page[len(page)-1].Path == pass.nextPath)
+		pass.released = released
+		done(released, pass.isScanned && len(released) == 0)
 	})
+}
+
+// loadNextPage returns the paths that the last release did not finish, or else the next ones. It adds their current files to check.
+func (p *releasePass) loadNextPage(reader kv.Reader, check *holderCheck) (page []history.KeptPath) {
+	for _, path := range p.released {
+		if kept, isFound := history.FindKeptPath(reader, check.owner, path, p.horizon); isFound {
+			page = append(page, kept)
+			check.addFile(kept.Current)
+		}
+	}
+	if len(page) > 0 || p.isScanned {
+		return page
+	}
+	for kept := range history.ScanKeptPaths(reader, check.owner, p.nextPath) {
+		if p.nextPath = kept.Path; len(page) == keptPageLength || check.rangeCount >= wire.MaxCheckedRanges {
+			return page
+		}
+		page = append(page, kept)
+		check.addFile(kept.Current)
+	}
+	p.isScanned = true
+	return page
 }
 
 func (p *releasePass) recordBlocked(kept history.KeptPath, counts holderCounts) {

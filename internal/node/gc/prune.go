@@ -56,7 +56,9 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 		return func() { done(nil) }
 	}
 	t.rank = c.getRank(group)
-	if t.state.KeptFileCount > 0 && c.getUptime() >= c.getReleaseDeadline(allocation, t) {
+	if t.state.KeptFileCount == 0 {
+		t.pass = nil
+	} else if c.getUptime() >= c.getReleaseDeadline(allocation, t) {
 		return c.chooseReleaseStep(allocation, group, t, done)
 	}
 	if !c.updateTarget(allocation, t) {
