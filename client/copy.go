@@ -38,7 +38,7 @@ func (a *Allocation) Copy(ctx context.Context, source, target string, options Co
 	return makeCopyResult(&result), a.wrapError("copy to", target, err)
 }
 
-// CopyFrom is Copy with a source in any allocation. From another allocation, it streams one version of the
+// CopyFrom is Copy with a source in any allocation and at any version. From another allocation, it streams one version of the
 // source through this process in bounded memory, and options.Source applies when it opens that version.
 func (a *Allocation) CopyFrom(
 	ctx context.Context, sourceAllocation *Allocation, source, target string, options CopyOptions,
@@ -51,13 +51,27 @@ func (a *Allocation) CopyFrom(
 	if err != nil {
 		return CopyResult{}, a.wrapError("copy to", target, err)
 	}
-	file, err := sourceAllocation.openIf(ctx, call, source, 0, MaxFileSize, options.Source)
+	length, sharesContent := int64(MaxFileSize), a.getHandle().IsSameAllocation(sourceAllocation.getHandle())
+	if sharesContent {
+		length = 0
+	}
+	file, err := sourceAllocation.openIf(ctx, call, source, 0, length, options.Source)
 	if err != nil {
 		return CopyResult{}, err
 	}
 	defer io.Closer(file).Close()
 	if options.SourceVersion != 0 && options.SourceVersion != file.info.Version {
 		return CopyResult{}, sourceAllocation.wrapError("open", source, ErrConditionFailed)
+	}
+	if sharesContent {
+		// An earlier version never changes, so the checks of the source above need no condition.
+		options.Source, options.SourceVersion = Condition{}, 0
+		var m mutation
+		m.addCopy(source, target, &options)
+		change := &m.Operation.Changes[0]
+		change.Kind, change.Version = history.ChangeCopyVersion, *sourceAllocation.getHandle().GetPinnedVersion()
+		result, err := call.WithHandle(begun).Commit(ctx, &m.Mutation)
+		return makeCopyResult(&result), a.wrapError("copy to", target, err)
 	}
 	result, err := putCopy(ctx, call.WithHandle(begun), file, target, &options)
 	return result, a.wrapError("copy to", target, err)

@@ -50,6 +50,18 @@ var (
 	ErrSizeMismatch = engine.ErrSizeMismatch
 )
 
+// The causes that are specific to snapshots and read-only allocations. Each also matches its class.
+var (
+	// ErrSnapshotExists is an ErrConflict of CreateSnapshot.
+	ErrSnapshotExists = engine.ErrSnapshotExists
+	// ErrSnapshotNotFound is an ErrNotFound: the snapshot never existed, was deleted, or has expired.
+	ErrSnapshotNotFound = engine.ErrSnapshotNotFound
+	// ErrSnapshotLocked is an ErrPermission of DeleteSnapshot and DeleteAllocation.
+	ErrSnapshotLocked = engine.ErrSnapshotLocked
+	// ErrReadOnly is an ErrPermission caused by Settings.ReadOnly.
+	ErrReadOnly = engine.ErrReadOnly
+)
+
 // The causes that are specific to multipart uploads. Each also matches its class.
 var (
 	// ErrUploadNotFound is an ErrNotFound: the upload never existed, or is completed or aborted.

@@ -49,6 +49,10 @@ type LogChange struct {
 	Size   int64  `json:"size,omitempty"`
 	// ToVersion is the version that a restore returned to.
 	ToVersion *uint64 `json:"to_version,omitempty"`
+	// SourceVersion is the earlier version that a copy read.
+	SourceVersion *uint64 `json:"source_version,omitempty"`
+	// Snapshot is the name of the snapshot that was created or deleted.
+	Snapshot string `json:"snapshot,omitempty"`
 	// Settings has the values that a change of kind "settings" set.
 	Settings *SettingsUpdate `json:"settings,omitempty"`
 }
@@ -131,6 +135,10 @@ func makeLogOperation(operation *history.Operation, result *history.Result) LogO
 		switch change.Kind {
 		case history.ChangeRestore, history.ChangeRestorePrefix:
 			logged.Changes[index].ToVersion = new(change.Version)
+		case history.ChangeCopyVersion:
+			logged.Changes[index].SourceVersion = new(change.Version)
+		case history.ChangeCreateSnapshot, history.ChangeDeleteSnapshot:
+			logged.Changes[index].Snapshot = change.Snapshot.Name
 		case history.ChangeCreateUpload:
 			if change.IsForConflictMarker() {
 				logged.Changes[index].Kind = "mark-upload-conflict"

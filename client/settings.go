@@ -20,19 +20,24 @@ type Settings struct {
 	QuotaBytes int64 `json:"quota_bytes"`
 	// Retention is how long overwritten and deleted versions stay readable.
 	Retention time.Duration `json:"retention"`
+	// ReadOnly refuses each change of a file, and the deletion of the allocation, with ErrReadOnly.
+	ReadOnly         bool             `json:"read_only,omitempty"`
+	SnapshotSchedule SnapshotSchedule `json:"snapshot_schedule,omitzero"`
 }
 
 // SettingsUpdate changes the settings whose fields are not nil.
 type SettingsUpdate struct {
-	LastWriterWins *bool          `json:"last_writer_wins,omitempty"`
-	QuotaBytes     *int64         `json:"quota_bytes,omitempty"`
-	Retention      *time.Duration `json:"retention,omitempty"`
+	LastWriterWins   *bool             `json:"last_writer_wins,omitempty"`
+	QuotaBytes       *int64            `json:"quota_bytes,omitempty"`
+	Retention        *time.Duration    `json:"retention,omitempty"`
+	ReadOnly         *bool             `json:"read_only,omitempty"`
+	SnapshotSchedule *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
 }
 
 // Summary is the state of an allocation at one version.
 type Summary struct {
 	Version uint64 `json:"version"`
-	// OldestVersion is the lowest version that this key can read or restore.
+	// OldestVersion is the lowest version that this key can read or restore, apart from those of snapshots.
 	OldestVersion uint64 `json:"oldest_version"`
 	FileCount     int64  `json:"files"`
 	ByteCount     int64  `json:"bytes"`
@@ -55,6 +60,7 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 	state := answer.State
 	settings := Settings{
 		LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention(),
+		ReadOnly: state.Settings.ReadOnly, SnapshotSchedule: state.Settings.SnapshotSchedule,
 	}
 	usage := state.Usage
 	if !usage.IsCounted && answer.Version > 0 {

@@ -92,7 +92,8 @@ func newAllocationSetCommand() *cobra.Command {
 	var conflictMode string
 	var quota int64
 	var retention time.Duration
-	var isForced bool
+	var schedule client.SnapshotSchedule
+	var isForced, isReadOnly bool
 	command := &cobra.Command{
 		Use:               "set NAME",
 		ValidArgsFunction: completeAllocation,
@@ -106,9 +107,9 @@ func newAllocationSetCommand() *cobra.Command {
 				}
 				update.LastWriterWins = new(conflictMode == conflictModeLastWriterWins)
 			}
-			if command.Flags().Changed("quota") {
-				update.QuotaBytes = &quota
-			}
+			update.QuotaBytes = selectIfChanged(command, "quota", &quota)
+			update.ReadOnly = selectIfChanged(command, "read-only", &isReadOnly)
+			update.SnapshotSchedule = selectIfChanged(command, scheduleFlag, &schedule)
 			if command.Flags().Changed("retention") {
 				if retention == 0 && !isForced {
 					return newUsageError("--retention 0 destroys all earlier versions at once, and needs --force; --retention forever keeps them")
@@ -135,9 +136,20 @@ func newAllocationSetCommand() *cobra.Command {
 	flags.Var((*byteSize)(&quota), "quota", "limit on the total size of the files; 0 for none")
 	flags.Var((*retentionValue)(&retention), "retention", "how long earlier versions are kept, such as 12h, 30d or forever")
 	flags.Lookup("retention").DefValue = "" // An omitted flag leaves the retention as it is.
+	flags.BoolVar(&isReadOnly, "read-only", false, "refuse all changes of files; --read-only=false permits them again")
+	flags.Var((*scheduleValue)(&schedule), scheduleFlag, "snapshots to create and keep, such as hourly=24,daily=30,weekly=8, or none")
+	flags.Lookup(scheduleFlag).DefValue = ""
 	flags.BoolVar(&isForced, forceFlag, false, "permit --retention 0, and a number of minutes that destroys earlier versions")
-	command.MarkFlagsOneRequired("conflict-mode", "quota", "retention")
+	command.MarkFlagsOneRequired("conflict-mode", "quota", "retention", "read-only", scheduleFlag)
 	return command
+}
+
+// selectIfChanged returns value if the flag with that name was passed, and otherwise nil.
+func selectIfChanged[T any](command *cobra.Command, name string, value *T) *T {
+	if !command.Flags().Changed(name) {
+		return nil
+	}
+	return value
 }
 
 func printAllocationSummary(command *cobra.Command, allocation *client.Allocation) error {
@@ -160,6 +172,12 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 		if summary.StoredByteCount >= 0 {
 			fmt.Fprintf(output, "retained bytes:\t%d (earlier versions)\nstored bytes:\t%d (all versions, with shared content counted once)\n",
 				summary.RetainedByteCount, summary.StoredByteCount)
+		}
+		if summary.Settings.ReadOnly {
+			fmt.Fprintln(output, "read-only:\tyes")
+		}
+		if schedule := summary.Settings.SnapshotSchedule; schedule != (client.SnapshotSchedule{}) {
+			fmt.Fprintf(output, "snapshot schedule:\t%v\n", scheduleValue(schedule))
 		}
 		if summary.UploadByteCount > 0 {
 			fmt.Fprintf(output, "upload bytes:\t%d (incomplete multipart uploads, which count towards the quota)\n", summary.UploadByteCount)

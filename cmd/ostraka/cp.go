@@ -23,7 +23,7 @@ func newCopyCommand() *cobra.Command {
 		Use:   "cp [-r] SOURCE TARGET",
 		Short: "Copy a remote file or directory",
 		Long: `Copy a remote file, with its attributes. A TARGET that is an allocation or ends with a slash gets the name of SOURCE appended.
-Within one allocation, a copy of the current version moves no data. For local files, use put and get.`,
+Within one allocation, a copy moves no data. For local files, use put and get.`,
 		Example:           "  ostraka cp film/scene.blend film/scene-old.blend --at-version 41\n  ostraka cp -r film/textures library/",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeRemote, completeRemote),

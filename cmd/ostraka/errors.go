@@ -54,7 +54,7 @@ var errorClasses = []struct {
 	},
 	{client.ErrConditionFailed, exitConflict, "The write was not applied. 'ostraka stat' shows the file's current version."},
 	{client.ErrConcurrentWrite, exitConflict, "The write was not applied. Read the file again, then repeat the write."},
-	{client.ErrAllocationNotEmpty, exitConflict, "Use --force to delete the allocation with its files and its history."},
+	{client.ErrAllocationNotEmpty, exitConflict, "Use --force to delete the allocation with its files, snapshots and history."},
 	{apply.ErrConflict, exitConflict, "Both sides of each named file are as they were. A put or get of one file, without -r, " +
 		"resolves its conflict. With --force, put -r replaces all stored files that differ, and get -r all local ones. " +
 		"Both also take one file or link."},
@@ -69,6 +69,8 @@ var errorClasses = []struct {
 		"'ostraka stat ALLOCATION' shows the oldest version. An admin keeps more with 'ostraka allocation set NAME --retention DURATION'.",
 	},
 	{client.ErrNotFound, exitNotFound, ""},
+	{client.ErrReadOnly, exitFailure, "An admin permits changes with 'ostraka allocation set NAME --read-only=false'."},
+	{client.ErrSnapshotLocked, exitFailure, "'ostraka snapshot list' shows when each lock ends."},
 	{client.ErrPermission, exitFailure, "Check the access key in the configuration file. An admin sees its grants with 'ostraka key list'."},
 	{client.ErrQuotaExceeded, exitFailure, "Delete files, or have an admin raise the quota with 'ostraka allocation set NAME --quota SIZE'."},
 	{client.ErrNoSpace, exitFailure, "Delete files, or add nodes."},

@@ -11,7 +11,6 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/filesync/storedtree"
-	"github.com/picoleta/ostraka/internal/posixattr"
 )
 
 func newLogCommand() *cobra.Command {
@@ -58,8 +57,7 @@ func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter
 func affectsPath(change client.LogChange, path string) bool {
 	prefix := storedtree.MakePrefix(path)
 	matches := func(changed string) bool {
-		isEntry := changed == path || changed == path+posixattr.LinkSuffix
-		return isEntry || strings.HasPrefix(changed, prefix) || (isPrefixChange(change) && strings.HasPrefix(prefix, changed))
+		return isWithinPath(changed, path) || (isPrefixChange(change) && strings.HasPrefix(prefix, changed))
 	}
 	return matches(change.Path) || (strings.HasPrefix(change.Kind, "rename") && matches(change.Source))
 }
@@ -109,6 +107,12 @@ func describeChange(change client.LogChange) string {
 	if change.Path != "" {
 		words = append(words, change.Path)
 	}
+	if change.Snapshot != "" {
+		words = append(words, change.Snapshot)
+	}
+	if change.SourceVersion != nil {
+		words = append(words, fmt.Sprint("from version ", *change.SourceVersion))
+	}
 	if change.Size > 0 {
 		words = append(words, fmt.Sprintf("(%d bytes)", change.Size))
 	}
@@ -119,6 +123,8 @@ func describeChange(change client.LogChange) string {
 		words = appendSetting(words, "last-writer-wins", settings.LastWriterWins)
 		words = appendSetting(words, "quota", settings.QuotaBytes)
 		words = appendSetting(words, "retention", (*retentionValue)(settings.Retention))
+		words = appendSetting(words, "read-only", settings.ReadOnly)
+		words = appendSetting(words, scheduleFlag, (*scheduleValue)(settings.SnapshotSchedule))
 	}
 	return strings.Join(words, " ")
 }

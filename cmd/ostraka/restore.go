@@ -60,7 +60,7 @@ The history is kept, so another restore undoes this one.`,
 	selector.addFlags(command, "to", "restore")
 	command.Flags().BoolVar(&r.isForced, forceFlag, false, "permit a version from before the creation of REMOTE, which deletes it")
 	command.Flags().BoolVar(&r.isDryRun, dryRunFlag, false, "list the changes and make none")
-	command.MarkFlagsOneRequired("to-version", "to-time")
+	command.MarkFlagsOneRequired("to-version", "to-time", "to-snapshot")
 	return command
 }
 

@@ -14,27 +14,36 @@ import (
 	"github.com/picoleta/ostraka/client"
 )
 
-// versionSelector is a pair of flags that name an earlier version, by its number or by a time.
+// versionSelector is a set of flags that name an earlier version, by its number, a time or a snapshot.
 type versionSelector struct {
-	version               uint64
-	instant               timeValue
-	versionFlag, timeFlag *pflag.Flag
+	version                             uint64
+	instant                             timeValue
+	snapshot                            string
+	versionFlag, timeFlag, snapshotFlag *pflag.Flag
 	// filePath, unless empty, also permits a pruned version of which the allocation has kept this file.
 	filePath string
 }
 
-// addFlags defines --PREFIX-version and --PREFIX-time.
+// addFlags defines --PREFIX-version, --PREFIX-time and --PREFIX-snapshot.
 func (s *versionSelector) addFlags(command *cobra.Command, prefix, verb string) {
 	flags := command.Flags()
 	s.versionFlag = flags.VarPF((*versionValue)(&s.version), prefix+"-version", "", verb+" version `N` of the allocation, as log shows it")
 	s.timeFlag = flags.VarPF(&s.instant, prefix+"-time", "", verb+" the version at a `time`: "+timeExamples)
-	command.MarkFlagsMutuallyExclusive(s.versionFlag.Name, s.timeFlag.Name)
+	flags.StringVar(&s.snapshot, prefix+"-snapshot", "", verb+" the version of the snapshot with this `name`")
+	s.snapshotFlag = flags.Lookup(prefix + "-snapshot")
+	command.MarkFlagsMutuallyExclusive(s.versionFlag.Name, s.timeFlag.Name, s.snapshotFlag.Name)
 }
 
-func (s *versionSelector) isSet() bool { return s.versionFlag.Changed || s.timeFlag.Changed }
+func (s *versionSelector) isSet() bool {
+	return s.versionFlag.Changed || s.timeFlag.Changed || s.snapshotFlag.Changed
+}
 
 // resolveVersion returns the selected version if the allocation retains it, or the current one if no flag is set.
 func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client.Allocation) (uint64, error) {
+	if s.snapshotFlag.Changed {
+		snapshot, err := allocation.GetSnapshot(ctx, s.snapshot)
+		return snapshot.Version, err
+	}
 	if s.timeFlag.Changed {
 		instant, err := s.instant.resolveTime(ctx, allocation)
 		if err != nil {

@@ -37,6 +37,14 @@ var (
 	ErrSizeMismatch       error = &causeError{ErrInvalid, "body length differs from the declared size"}
 )
 
+// The causes that are specific to snapshots and read-only allocations. Each also matches its class.
+var (
+	ErrSnapshotExists   error = &causeError{ErrConflict, history.StatusSnapshotExists.String()}
+	ErrSnapshotNotFound error = &causeError{ErrNotFound, history.StatusNoSuchSnapshot.String()}
+	ErrSnapshotLocked   error = &causeError{ErrPermission, "permission denied: " + history.StatusSnapshotLocked.String()}
+	ErrReadOnly         error = &causeError{ErrPermission, "permission denied: " + history.StatusReadOnly.String()}
+)
+
 // The causes that are specific to multipart uploads. Each also matches its class.
 var (
 	ErrUploadNotFound   error = &causeError{ErrNotFound, "multipart upload not found"}
@@ -117,6 +125,11 @@ var statusErrors = map[history.Status]error{
 	history.StatusInvalidPartOrder:  ErrInvalidPartOrder,
 	history.StatusPartTooSmall:      ErrPartTooSmall,
 	history.StatusInvalidRange:      ErrInvalidRange,
+	history.StatusSnapshotExists:    ErrSnapshotExists,
+	history.StatusNoSuchSnapshot:    ErrSnapshotNotFound,
+	history.StatusSnapshotLocked:    ErrSnapshotLocked,
+	history.StatusNotSnapshotOwner:  fmt.Errorf("%w: %s", ErrPermission, history.StatusNotSnapshotOwner),
+	history.StatusReadOnly:          ErrReadOnly,
 	history.StatusCanceled:          errRequestCanceled,
 	history.StatusTooLarge:          ErrTooLarge,
 }

@@ -61,10 +61,18 @@ func (h *Handle) checkWritable() error {
 // GetPinnedVersion returns the argument of AtVersion, or nil.
 func (h *Handle) GetPinnedVersion() *uint64 { return h.version }
 
-// CanShareContent reports whether a write through h can refer to the files of source without copying their data.
+// CanShareContent reports whether a write through h can refer to the current files of source without copying their data.
 func (h *Handle) CanShareContent(source *Handle) bool {
-	return h.engine == source.engine && h.name == source.name && source.version == nil
+	return h.IsSameAllocation(source) && source.version == nil
 }
+
+// IsSameAllocation reports whether other names the allocation of h, at any version.
+func (h *Handle) IsSameAllocation(other *Handle) bool {
+	return h.engine == other.engine && h.name == other.name
+}
+
+// GetAuthor returns the name to which the history attributes the handle's writes.
+func (h *Handle) GetAuthor() string { return h.author }
 
 // NewUpload returns a multipart upload with a new ID and the handle's author.
 func (h *Handle) NewUpload(path string, attributes []history.Attribute) history.Upload {

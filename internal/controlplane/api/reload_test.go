@@ -32,7 +32,7 @@ func TestInvalidationKeepsTheRightsOfAnAuthorizedPeer(t *testing.T) {
 			return key, nil
 		})
 		require.NoError(t, c.AuthorizePeer(t.Context(), peer, allocation, AccessWrite))
-		require.Equal(t, history.Rights{IsUser: true, OldestVersion: 7}, c.GetCachedRights(peer, allocation))
+		require.Equal(t, history.Rights{IsUser: true, OldestVersion: 7, Author: "editor"}, c.GetCachedRights(peer, allocation))
 		require.False(t, c.HasCachedGrant(peer, allocation, AccessRead))
 	})
 }

@@ -119,9 +119,9 @@ func GetKeyRights(k *Key, allocation cluster.AllocationID) history.Rights {
 	case grant == nil:
 		return noRights
 	case k.History:
-		return history.Rights{IsUser: true}
+		return history.Rights{IsUser: true, Author: k.ID}
 	default:
-		return history.Rights{IsUser: true, OldestVersion: grant.OldestVersion}
+		return history.Rights{IsUser: true, OldestVersion: grant.OldestVersion, Author: k.ID}
 	}
 }
 

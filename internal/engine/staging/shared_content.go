@@ -25,6 +25,8 @@ func (c *confirmation) resolveSharedContent() {
 		switch change := &c.operation.Changes[i]; change.Kind {
 		case history.ChangeCompleteUpload:
 			c.resolveParts(change, 0)
+		case history.ChangeCopyVersion:
+			c.addLookup(makePastQuery(change.Source, change.Version), c.addFile)
 		case history.ChangeRestore:
 			c.addLookup(makePastQuery(change.Path, change.Version), c.addFile)
 		case history.ChangeRestorePrefix:

@@ -86,6 +86,7 @@ type Collector struct {
 
 	prunes, uploads, stagings, deletions, discards *scheduler.Queue[cluster.AllocationID]
 	releases, ownerChecks, usageCounts             *scheduler.Queue[cluster.AllocationID]
+	maintenances                                   *scheduler.Queue[cluster.AllocationID]
 	flushes                                        *scheduler.Queue[struct{}]
 	// discardPasses maps an allocation to its unfinished discardPass.
 	discardPasses sync.Map
@@ -122,6 +123,7 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 	c.releases = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runReleases)
 	c.ownerChecks = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runOwnerCheck)
 	c.usageCounts = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runUsageCount)
+	c.maintenances = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runMaintenance)
 	c.discards = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDiscard)
 	c.flushes = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runFlush)
 	return c
@@ -161,6 +163,9 @@ func (c *Collector) ObserveReplica(allocation cluster.AllocationID, header *repl
 		c.usageCounts.Add(allocation, time.Duration(1+turn)*usageDelay)
 	}
 	c.observeSpreading(allocation, state, turn)
+	if state.Snapshots.MaintenanceTime != 0 {
+		c.scheduleMaintenance(allocation, c.getMaintenanceDelay(state, 0))
+	}
 	c.trackState(allocation, state)
 }
 

@@ -85,7 +85,7 @@ func (c *Collector) trackState(allocation cluster.AllocationID, state *history.S
 	}
 	// The collector's own batches need no observation, and would cause further prunes.
 	wasEmpty := len(t.timeline) == 0
-	if wasEmpty || state.LastChangeVersion > t.timeline.getLastVersion() {
+	if wasEmpty || max(state.LastChangeVersion, state.LastSupersedeVersion) > t.timeline.getLastVersion() {
 		t.timeline = t.timeline.addObservation(latest)
 		c.scheduleFlush(allocation)
 	}
@@ -98,7 +98,8 @@ func (c *Collector) trackState(allocation cluster.AllocationID, state *history.S
 func (c *Collector) trackPrunes(allocation cluster.AllocationID, t *tracker, state *history.State, now time.Duration) {
 	previous := &t.state
 	if state.Horizon == previous.Horizon && state.PendingChunks == previous.PendingChunks &&
-		state.PrunedVersion == previous.PrunedVersion && state.KeptFileCount == previous.KeptFileCount {
+		state.PrunedVersion == previous.PrunedVersion && state.KeptFileCount == previous.KeptFileCount &&
+		state.Snapshots.FileCount == previous.Snapshots.FileCount {
 		return
 	}
 	t.lastPruneUptime = now

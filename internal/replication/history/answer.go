@@ -39,6 +39,8 @@ func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State
 		}
 	case QueryLocks:
 		q.listLocks()
+	case QuerySnapshots:
+		q.listSnapshots()
 	case QueryUploads:
 		q.listUploads()
 	case QueryParts:
@@ -58,7 +60,7 @@ func (q *queryContext) resolveVersion() (uint64, Status) {
 	if q.query.Kind == QueryFile {
 		return q.query.Version, q.state.checkPathVersion(q.reader, q.keys, q.query.Path, q.query.Version)
 	}
-	return q.query.Version, q.state.checkVersion(q.query.Version)
+	return q.query.Version, q.state.checkVersion(q.reader, q.keys, q.query.Version)
 }
 
 func (q *queryContext) readFile() Status {

@@ -15,6 +15,8 @@ type applier struct {
 	// version is the batch's. state.Head stays the parent's until buildEffects.
 	version uint64
 	results []Result
+	// verifiedTime is the batch's time if the members' clocks confirm it, and otherwise 0.
+	verifiedTime int64
 	// operations are the batch's.
 	operations []Operation
 	// work is never reverted, because a failed operation also takes time.
@@ -60,6 +62,9 @@ func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State,
 	a.state.Format = max(parent.Format, batch.Format)
 	a.state.Usage.IsCounted = parent.Usage.IsCounted || (parent.Head.Version == 0 && !a.isLegacy())
 	a.advanceTime(batch)
+	if batch.IsTimeVerified {
+		a.verifiedTime = max(batch.Time, 0)
+	}
 	a.named = make([]Blob, 0, len(batch.InlineBlobs))
 	return a
 }
@@ -235,6 +240,11 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeStoreBlobs:    (*applier).applyStoreBlobs,
 	ChangeDeleteBlobs:   (*applier).applyDeleteBlobs,
 	ChangeCloseRange:    (*applier).applyCloseRange,
+
+	ChangeCreateSnapshot:    (*applier).applyCreateSnapshot,
+	ChangeDeleteSnapshot:    (*applier).applyDeleteSnapshot,
+	ChangeMaintainSnapshots: (*applier).applyMaintainSnapshots,
+	ChangeCopyVersion:       (*applier).applyCopyVersion,
 }
 
 func (a *applier) applyChange(change *Change) Status {
@@ -244,10 +254,16 @@ func (a *applier) applyChange(change *Change) Status {
 	if a.isMisdirected(change) {
 		return StatusNotFound
 	}
+	if a.state.Settings.ReadOnly && change.Kind.needsWritableAllocation() {
+		return StatusReadOnly
+	}
 	return changeHandlers[change.Kind](a, change)
 }
 
 func (a *applier) applySettings(change *Change) Status {
 	a.state.Settings.applyUpdate(&change.Settings)
+	if schedule := change.Settings.SnapshotSchedule; schedule != nil && *schedule != (SnapshotSchedule{}) {
+		a.state.Snapshots.requestMaintenance(max(a.verifiedTime, 1))
+	}
 	return StatusOK
 }

@@ -38,7 +38,19 @@ func (a *applier) applySetAttributes(change *Change) Status {
 }
 
 func (a *applier) applyCopy(change *Change) Status {
-	file := a.getFile(change.Source)
+	return a.copyFile(change, a.getFile(change.Source))
+}
+
+func (a *applier) applyCopyVersion(change *Change) Status {
+	source, status := a.resolvePath(change.Source, change.Version)
+	if status != StatusOK {
+		return status
+	}
+	return a.copyFile(change, source.past)
+}
+
+// copyFile modifies file, which is nil if the source is absent.
+func (a *applier) copyFile(change *Change, file *File) Status {
 	if file == nil {
 		return StatusNotFound
 	}
@@ -170,13 +182,21 @@ func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix
 	return status
 }
 
+func (a *applier) resolvePath(path string, version uint64) (pathState, Status) {
+	if status := a.state.checkPathVersion(a.effects.Writes, a.keys, path, version); status != StatusOK {
+		return pathState{}, status
+	}
+	state := pathState{path: path, current: a.getFile(path)}
+	size := state.resolvePast(a.effects.Writes, a.keys, version, decodeFile)
+	a.work += keyWork + size
+	return state, StatusOK
+}
+
 func (a *applier) applyRestore(change *Change) Status {
-	if status := a.state.checkPathVersion(a.effects.Writes, a.keys, change.Path, change.Version); status != StatusOK {
+	state, status := a.resolvePath(change.Path, change.Version)
+	if status != StatusOK {
 		return status
 	}
-	state := pathState{path: change.Path, current: a.getFile(change.Path)}
-	size := state.resolvePast(a.effects.Writes, a.keys, change.Version, decodeFile)
-	a.work += keyWork + size
 	if state.current == nil && state.past == nil {
 		return StatusNotFound
 	}
@@ -185,7 +205,7 @@ func (a *applier) applyRestore(change *Change) Status {
 }
 
 func (a *applier) applyRestorePrefix(change *Change) Status {
-	if status := a.state.checkVersion(change.Version); status != StatusOK {
+	if status := a.state.checkVersion(a.effects.Writes, a.keys, change.Version); status != StatusOK {
 		return status
 	}
 	files, status := a.selectFiles(newFileCursor(a.effects.Writes, a.keys, change.Path, change.Version), pathState.hasChanged)

@@ -80,6 +80,15 @@ const (
 	ChangeDeleteBlobs
 	// ChangeCloseRange releases the blobs of Range that Blobs does not list, and refuses further ones.
 	ChangeCloseRange
+
+	// ChangeCreateSnapshot names Version, which may be CurrentVersion. It uses the Name, Lifetime and LockedUntil of Snapshot.
+	ChangeCreateSnapshot
+	// ChangeDeleteSnapshot deletes the snapshot with the Name of Snapshot. Its ID and Author must match too, unless they are zero.
+	ChangeDeleteSnapshot
+	// ChangeMaintainSnapshots deletes the expired snapshots, and follows the schedule. It is StatusNotFound unless that is due.
+	ChangeMaintainSnapshots
+	// ChangeCopyVersion is ChangeCopy of the file that Source had at Version.
+	ChangeCopyVersion
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
@@ -107,6 +116,7 @@ const (
 	fieldLock
 	fieldUsage
 	fieldSpread
+	fieldSnapshot
 )
 
 var changeKinds = [...]struct {
@@ -152,6 +162,11 @@ var changeKinds = [...]struct {
 	ChangeStoreBlobs:    {name: "store-blobs", fields: fieldSpread | fieldContent, addsData: true},
 	ChangeDeleteBlobs:   {name: "delete-blobs", fields: fieldSpread},
 	ChangeCloseRange:    {name: "close-range", fields: fieldSpread},
+
+	ChangeCreateSnapshot:    {name: "create-snapshot", fields: fieldSnapshot | fieldVersion},
+	ChangeDeleteSnapshot:    {name: "delete-snapshot", fields: fieldSnapshot},
+	ChangeMaintainSnapshots: {name: "maintain-snapshots"},
+	ChangeCopyVersion:       {name: "copy", fields: fieldPath | fieldSource | fieldAttributes | fieldFlags | fieldVersion, addsData: true},
 }
 
 func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }
@@ -212,6 +227,9 @@ type SettingsUpdate struct {
 	// QuotaBytes of 0 removes the quota.
 	QuotaBytes *int64
 	Retention  *time.Duration
+	// The following are tagged fields of the Change.
+	ReadOnly         *bool
+	SnapshotSchedule *SnapshotSchedule
 }
 
 // Code implements codec.Value.
@@ -253,9 +271,10 @@ type Change struct {
 	// RetentionVersion, unless nil, is the version whose retention gave the horizon of a ChangePrune. See Operation.MarkExpiry.
 	RetentionVersion *uint64
 	// Prune, unless nil, limits a ChangePrune.
-	Prune  *PruneOptions
-	Usage  *Usage
-	Spread *SpreadChange
+	Prune    *PruneOptions
+	Usage    *Usage
+	Spread   *SpreadChange
+	Snapshot *Snapshot
 	// RemovedAttributes lists keys.
 	RemovedAttributes []string
 }
@@ -296,6 +315,13 @@ func (h *Change) codeTaggedFields(c *codec.Codec) {
 	fields.CodeField(7, h.Usage != nil, func() { codec.Optional(c, &h.Usage, (*Usage).Code) })
 	fields.CodeField(8, h.Spread != nil, func() { codec.Optional(c, &h.Spread, (*SpreadChange).Code) })
 	fields.CodeFlag(10, &h.IsAppend)
+	fields.CodeField(20, h.Snapshot != nil, func() { codec.Optional(c, &h.Snapshot, (*Snapshot).Code) })
+	fields.CodeField(21, h.Settings.ReadOnly != nil, func() {
+		codec.Optional(c, &h.Settings.ReadOnly, func(value *bool, c *codec.Codec) { c.Bool(value) })
+	})
+	fields.CodeField(22, h.Settings.SnapshotSchedule != nil, func() {
+		codec.Optional(c, &h.Settings.SnapshotSchedule, codeSnapshotSchedule)
+	})
 	fields.End()
 }
 
@@ -369,7 +395,7 @@ func (h *Change) getEncodedSize() int {
 	if h.Usage != nil {
 		size += usageEncodedSize
 	}
-	size += h.Prune.getEncodedSize() + h.Spread.getEncodedSize()
+	size += h.Prune.getEncodedSize() + h.Spread.getEncodedSize() + h.Snapshot.getEncodedSize()
 	return size + sumSizes(h.RemovedAttributes, getEncodedKeySize)
 }
 

@@ -23,10 +23,13 @@ type comparedVersion struct {
 
 // TestMachineMatchesModel extends, commits and undoes a tail at random, as a member does.
 func TestMachineMatchesModel(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(14) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newTestReplica(t)
 			g := newGenerator(seed, r)
+			if seed >= 8 {
+				g.snapshotVersions = []uint64{0}
+			}
 			// chain[0] is committed.
 			chain := []comparedVersion{{reader: r.store, model: newModel()}}
 			for range 250 {
@@ -64,11 +67,16 @@ func compareBatch(t *testing.T, g *generator, parent comparedVersion) comparedVe
 	require.EqualValues(t, len(child.model.files), child.state.FileCount)
 	require.EqualValues(t, len(child.model.uploads), child.state.UploadCount)
 	compareBlobs(t, batch, parent, child)
+	require.NoError(t, CheckCompleteness(child.reader, testAllocation, &child.state))
 	require.Zero(t, ComputeUsageCorrection(child.reader, testAllocation, &child.state))
 
 	queries := []Query{{Kind: QueryList}, {Kind: QueryList, AtVersion: true, Version: child.state.Horizon}}
 	for range 6 {
 		queries = append(queries, g.generateQuery(&child.state))
+	}
+	for _, version := range slices.Concat(parent.model.listPinnedVersions(), child.model.listPinnedVersions()) {
+		queries = append(queries, Query{Kind: QueryList, AtVersion: true, Version: version},
+			Query{Kind: QueryFile, Path: g.generatePath(), AtVersion: true, Version: version})
 	}
 	for _, query := range queries {
 		answer := runQuery(t, child.reader, &child.state, query)
@@ -147,6 +155,9 @@ func collectIDs(blobs []Blob) (ids []cluster.UniqueID) {
 func requireNoLeakedKeys(t *testing.T, r *testReplica) {
 	for _, upload := range r.runQuery(Query{Kind: QueryUploads}).Uploads {
 		r.commitChanges(Change{Kind: ChangeAbortUpload, Path: upload.Path, Upload: upload.ID})
+	}
+	for _, snapshot := range r.listSnapshotNames() {
+		r.commitChanges(makeSnapshotDeletion(snapshot))
 	}
 	r.commitChanges(Change{Kind: ChangeDeletePrefix, IgnoreAbsent: true})
 	r.commitChanges(makePrune(math.MaxUint64))

@@ -19,13 +19,15 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 	}
 	keys := keyBuilder{allocation}
 	references, records := countReferences(reader, allocation), countRecords(reader, keys, state)
+	expiredCount := int64(state.KeptFileCount + state.Snapshots.FileCount)
 	return cmp.Or(
 		checkCount("current files", references.fileCounts[ReferenceCurrent], state.FileCount),
 		checkCount("batch records", records.recordCount, int64(state.Head.Version-state.PrunedVersion)),
 		checkCount("batch summaries", countKeys(reader, keys.makeSummaryPrefix()), int64(state.SummaryCount)),
 		checkCount("path chunks", records.chunkCount, records.expectedChunkCount),
-		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount+int64(state.KeptFileCount)),
+		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount+expiredCount),
 		checkCount("index keys of kept files", countKeys(reader, keys.makeKeptPrefix("")), int64(state.KeptFileCount)),
+		checkSnapshotCounts(reader, keys, &state.Snapshots),
 		checkSpreadCounts(reader, keys, &state.Spread),
 		checkCount("uploads", countKeys(reader, keys.makeUploadPrefix("")), state.UploadCount),
 		checkCount("bytes of parts", references.partBytes, state.UploadBytes),

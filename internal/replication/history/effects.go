@@ -36,7 +36,8 @@ func (e *Effects) Affects(query *Query) bool {
 	}
 	if query.AtVersion && (query.Kind == QueryFile || query.Kind == QueryList) {
 		if query.Version < e.parentHorizon {
-			return query.Kind == QueryFile && e.hasPrefix(e.keys.makeKeptPathPrefix(query.Path))
+			changesKeptFile := query.Kind == QueryFile && e.hasPrefix(e.keys.makeKeptPathPrefix(query.Path))
+			return changesKeptFile || e.hasPrefix(e.keys.makePinPrefix(query.Version))
 		}
 		return query.Version >= e.State.Head.Version || query.Version < e.State.Horizon
 	}
@@ -47,6 +48,8 @@ func (e *Effects) Affects(query *Query) bool {
 		return e.hasPrefix(e.keys.makeFileKey(query.Path))
 	case QueryLocks:
 		return e.Writes.HasMutation(e.keys.getLockBounds(query))
+	case QuerySnapshots:
+		return e.hasPrefix(e.keys.makeSnapshotKey(query.Path))
 	case QueryUploads:
 		return e.hasPrefix(e.keys.makeUploadPrefix(query.Path))
 	case QueryParts:

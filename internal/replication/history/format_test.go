@@ -65,6 +65,7 @@ func TestFormatOfEachChangeKind(t *testing.T) {
 		return Content{Size: 6 << 20, ETag: etag, Staged: []Blob{{ID: cluster.UniqueID{Origin: 5, Sequence: sequence}, Size: 6 << 20}}}
 	}
 	upload, otherUpload := cluster.UniqueID{Origin: 6, Sequence: 1}, cluster.UniqueID{Origin: 6, Sequence: 2}
+	settings := SettingsUpdate{LastWriterWins: new(true), QuotaBytes: new(int64(1 << 30)), Retention: new(time.Hour)}
 	var longPuts []Change
 	for index := range 12 {
 		longPuts = append(longPuts, Change{Kind: ChangePut, Path: fmt.Sprint("long/", index, strings.Repeat("x", 4000))})
@@ -109,7 +110,7 @@ func TestFormatOfEachChangeKind(t *testing.T) {
 		{"ebcf90f1f4aa0311", nil, []Change{{Kind: ChangeAbortBlob, Blob: cluster.UniqueID{Origin: 5, Sequence: 3}}}},
 		{"ec337db407916b0d", nil, longPuts},
 		{"2ff3b891b98a553c", nil, []Change{{Kind: ChangeDeletePrefix, Path: "long/"}}},
-		{"81233ab700d75af7", nil, []Change{{Kind: ChangeSettings, Settings: SettingsUpdate{new(true), new(int64(1 << 30)), new(time.Hour)}}}},
+		{"81233ab700d75af7", nil, []Change{makeSettings(settings)}},
 		{"4dd64f892113dc7e", nil, []Change{{Kind: ChangePrune, Version: 16, WorkLimit: 20_000}}},
 		{"2f6386a2ed4c85a2", nil, []Change{{Kind: ChangeDeleteAllocation}}},
 	} {

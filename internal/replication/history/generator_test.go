@@ -11,6 +11,8 @@ type generator struct {
 	replica *testReplica
 	// sent holds earlier operations, to repeat.
 	sent []Operation
+	// snapshotVersions is nil unless the generator uses snapshots. It has each version for which one was requested.
+	snapshotVersions []uint64
 }
 
 func newGenerator(seed uint64, replica *testReplica) *generator {
@@ -64,6 +66,9 @@ func (g *generator) generateChange(state *State) Change {
 		Offset: g.random.Int64N(2), Length: chooseElement[int64](g, ToEnd, ToEnd, 1),
 		Parts:    []CompletedPart{{1, makeETag("A")}, {2, makeETag("A")}}[:1+g.random.IntN(2)],
 		Settings: SettingsUpdate{LastWriterWins: new(g.drawOneIn(2)), QuotaBytes: new(chooseElement[int64](g, 0, 0, 8*MinPartSize))},
+	}
+	if g.snapshotVersions != nil {
+		g.addSnapshotUse(&change, state)
 	}
 	if changeKinds[change.Kind].isPrefix {
 		change.Path, change.Source = g.generatePrefix(), g.generatePrefix()

@@ -91,7 +91,7 @@ func findKeptKey(reader kv.Reader, keys keyBuilder, path string, version uint64)
 
 // checkPathVersion is State.checkVersion for one path, whose file at a version below the horizon may be kept.
 func (s *State) checkPathVersion(reader kv.Reader, keys keyBuilder, path string, version uint64) Status {
-	status := s.checkVersion(version)
+	status := s.checkVersion(reader, keys, version)
 	if status != StatusVersionPruned || s.KeptFileCount == 0 {
 		return status
 	}

@@ -19,6 +19,10 @@ import (
 //	SpaceOld      tagTombstone, hash of the path            tombstone
 //	SpaceOld      tagRequest, request ID                    requestRecord
 //	SpaceOld      tagSummary, version                       batchSummary
+//	SpaceOld      tagSnapshot, name                         Snapshot
+//	SpaceOld      tagPin, inverted version, snapshot ID     one byte
+//	SpaceOld      tagPinnedFile, snapshot ID, version, path one byte: that superseded file is pinned
+//	SpaceOld      tagDeletedPin, version, snapshot ID       deletedPin
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
@@ -38,6 +42,11 @@ const (
 	tagTimeSteps = 't'
 	tagTombstone = 'd'
 	tagUpload    = 'u'
+
+	tagSnapshot   = 'N'
+	tagPin        = 'P'
+	tagPinnedFile = 'F'
+	tagDeletedPin = 'D'
 )
 
 // A path that other fields follow is escaped and terminated, which preserves

@@ -12,10 +12,10 @@ import (
 // model is a naive state machine: it keeps a full copy of the files for each
 // version, and finds references by reachability. All uploads have the same ID.
 type model struct {
-	// snapshots has the files of each version up to the parent of the current batch.
-	snapshots []map[string]File
-	files     map[string]File
-	uploads   map[string][]Attribute
+	// versions has the files of each version up to the parent of the current batch.
+	versions []map[string]File
+	files    map[string]File
+	uploads  map[string][]Attribute
 	// uploadVersions has the last version that changed each upload.
 	uploadVersions map[string]uint64
 	parts          map[partAddress]File
@@ -28,6 +28,8 @@ type model struct {
 	aborted []cluster.UniqueID
 	// checkedPaths lists the writes of the current operation that may conflict.
 	checkedPaths []string
+	// snapshots has the deleted ones too.
+	snapshots []modelSnapshot
 
 	settings                                  Settings
 	horizon, prunedVersion, lastChangeVersion uint64
@@ -41,21 +43,21 @@ type partAddress struct {
 
 func newModel() *model {
 	return &model{
-		snapshots: []map[string]File{{}}, files: map[string]File{}, uploads: map[string][]Attribute{}, parts: map[partAddress]File{},
+		versions: []map[string]File{{}}, files: map[string]File{}, uploads: map[string][]Attribute{}, parts: map[partAddress]File{},
 		usedBlobs: map[cluster.UniqueID]bool{}, results: map[cluster.UniqueID]Result{}, uploadVersions: map[string]uint64{},
 	}
 }
 
 func (m *model) clone() *model {
 	clone := *m
-	clone.snapshots, clone.aborted = slices.Clip(m.snapshots), slices.Clip(m.aborted)
+	clone.versions, clone.aborted = slices.Clip(m.versions), slices.Clip(m.aborted)
 	clone.files, clone.uploads, clone.parts = maps.Clone(m.files), maps.Clone(m.uploads), maps.Clone(m.parts)
 	clone.usedBlobs, clone.results, clone.writers = maps.Clone(m.usedBlobs), maps.Clone(m.results), maps.Clone(m.writers)
-	clone.uploadVersions = maps.Clone(m.uploadVersions)
+	clone.uploadVersions, clone.snapshots = maps.Clone(m.uploadVersions), slices.Clone(m.snapshots)
 	return &clone
 }
 
-func (m *model) getBatchVersion() uint64 { return uint64(len(m.snapshots)) }
+func (m *model) getBatchVersion() uint64 { return uint64(len(m.versions)) }
 
 // collectReferences maps each referenced blob to whether a current file or a part refers to it.
 func (m *model) collectReferences() map[cluster.UniqueID]bool {
@@ -65,8 +67,8 @@ func (m *model) collectReferences() map[cluster.UniqueID]bool {
 			references[extent.Blob.ID] = isCurrent
 		}
 	}
-	for _, snapshot := range m.snapshots[m.horizon:] {
-		for _, file := range snapshot {
+	for _, files := range m.listReadableVersions() {
+		for _, file := range files {
 			addFile(file, false)
 		}
 	}
@@ -108,7 +110,7 @@ func (m *model) applyBatch(batch *SealedBatch) []Result {
 		results[i] = m.results[operation.ID]
 		results[i].Duplicate = !isFirst[i]
 	}
-	m.snapshots = append(m.snapshots, maps.Clone(m.files))
+	m.versions = append(m.versions, maps.Clone(m.files))
 	return results
 }
 
@@ -153,8 +155,8 @@ func (m *model) hasConflict(next *model) bool {
 			return current.Version > base && !isSame
 		}
 		_, isWritten := m.writers[path]
-		return isWritten || slices.ContainsFunc(m.snapshots[base:], func(snapshot map[string]File) bool {
-			_, found := snapshot[path]
+		return isWritten || slices.ContainsFunc(m.versions[base:], func(files map[string]File) bool {
+			_, found := files[path]
 			return found
 		})
 	})
@@ -216,15 +218,10 @@ func (m *model) applyChange(change Change) Status {
 			return m.writeFiles(map[string]*File{change.Path: file})
 		}
 		return StatusBlobAborted
-	case ChangeCopy:
-		file, found := m.files[change.Source]
-		if !found {
-			return StatusNotFound
-		}
-		if change.ReplaceAttributes {
-			file.Attributes = change.Attributes
-		}
-		return m.writeFiles(map[string]*File{change.Path: &file})
+	case ChangeCopy, ChangeCopyVersion:
+		return m.copyFile(change)
+	case ChangeCreateSnapshot, ChangeDeleteSnapshot:
+		return m.changeSnapshot(change)
 	case ChangeDelete, ChangeDeletePrefix:
 		return m.moveFiles(change, change.Path, false)
 	case ChangeRename, ChangeRenamePrefix:
@@ -247,6 +244,24 @@ func (m *model) applyChange(change Change) Status {
 	return StatusOK
 }
 
+func (m *model) copyFile(change Change) Status {
+	files := m.files
+	if change.Kind == ChangeCopyVersion {
+		if status := m.checkVersion(change.Version); status != StatusOK {
+			return status
+		}
+		files = m.versions[change.Version]
+	}
+	file, found := files[change.Source]
+	if !found {
+		return StatusNotFound
+	}
+	if change.ReplaceAttributes {
+		file.Attributes = change.Attributes
+	}
+	return m.writeFiles(map[string]*File{change.Path: &file})
+}
+
 func (m *model) moveFiles(change Change, source string, isRename bool) Status {
 	deletions, creations := map[string]*File{}, map[string]*File{}
 	for path, file := range m.files {
@@ -267,7 +282,7 @@ func (m *model) moveFiles(change Change, source string, isRename bool) Status {
 }
 
 func (m *model) checkVersion(version uint64) Status {
-	if version < m.horizon {
+	if version < m.horizon && !slices.Contains(m.listPinnedVersions(), version) {
 		return StatusVersionPruned
 	}
 	if version >= m.getBatchVersion() {
@@ -284,7 +299,7 @@ func (m *model) restoreFiles(change Change) Status {
 	for path := range m.files {
 		writes[path] = nil
 	}
-	for path, file := range m.snapshots[change.Version] {
+	for path, file := range m.versions[change.Version] {
 		writes[path] = &file
 	}
 	maps.DeleteFunc(writes, func(path string, past *File) bool {
@@ -378,7 +393,7 @@ func (m *model) answerQuery(query Query) *Answer {
 		if answer.Status != StatusOK {
 			return answer
 		}
-		files = m.snapshots[query.Version]
+		files = m.versions[query.Version]
 	}
 	if query.Kind == QueryList {
 		answer.Entries = listModelFiles(files, query)

@@ -65,6 +65,8 @@ func (a *applier) applyPrune(change *Change) Status {
 			key := a.keys.makeChunkKey(state.Horizon, state.PendingChunks)
 			a.pruneChunk(a.getValue(key), options)
 			a.setValue(key, nil)
+		case state.hasExpiredPin():
+			a.pruneExpiredPin(options)
 		case state.PrunedVersion < min(state.Horizon, getPrunableVersion(a.version), options.RecordLimit):
 			a.summarizeRecord()
 			state.PrunedVersion++
@@ -91,20 +93,33 @@ func (a *applier) pruneChunk(encoded []byte, options *PruneOptions) {
 	var chunk pathChunk
 	decodeStored(encoded, &chunk)
 	for _, path := range chunk {
-		if options.KeepsReplaced && a.getValue(a.keys.makeFileKey(path)) != nil {
-			a.keepFile(path, a.state.Horizon)
-		} else {
-			a.releaseOldFile(path, a.state.Horizon)
-		}
+		a.expireOldFile(path, a.state.Horizon, options)
 	}
 }
 
-// releaseOldFile releases the file that version superseded at path.
+// expireOldFile releases or keeps the file that version superseded at path.
+func (a *applier) expireOldFile(path string, version uint64, options *PruneOptions) {
+	if options.KeepsReplaced && a.getValue(a.keys.makeFileKey(path)) != nil {
+		a.keepFile(path, version)
+	} else {
+		a.releaseOldFile(path, version)
+	}
+}
+
+// failForAbsentKey panics. subjectFormat has a verb for version.
+func (a *applier) failForAbsentKey(subjectFormat string, version uint64) {
+	panic(fmt.Errorf("%w: allocation %s lacks %s", errKeyAbsent, a.keys.allocation, fmt.Sprintf(subjectFormat, version)))
+}
+
+// releaseOldFile releases the file that version superseded at path, unless a snapshot needs it.
 func (a *applier) releaseOldFile(path string, version uint64) {
 	key := a.keys.makeOldFileKey(path, version)
 	file := decodeFile(a.getValue(key))
 	if file == nil {
-		panic(fmt.Errorf("%w: allocation %s lacks a file that version %d superseded", errKeyAbsent, a.keys.allocation, version))
+		a.failForAbsentKey("a file that version %d superseded", version)
+	}
+	if a.pinFile(path, version, file) {
+		return
 	}
 	a.releaseExtents(file.Extents)
 	a.countRetainedBytes(-file.Size)
@@ -116,7 +131,10 @@ func (a *applier) releaseOldFile(path string, version uint64) {
 // AnswerQuery read only the records above PrunedVersion, and CollectDeleted removes the other keys.
 func (a *applier) applyDeleteAllocation(change *Change) Status {
 	state := &a.state
-	if change.OnlyIfEmpty && state.FileCount > 0 {
+	if !a.hasTimePassed(state.Snapshots.LockedUntil) {
+		return StatusSnapshotLocked
+	}
+	if change.OnlyIfEmpty && (state.FileCount > 0 || state.Snapshots.Count > 0) {
 		return StatusNotEmpty
 	}
 	*state = State{

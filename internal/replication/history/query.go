@@ -31,6 +31,8 @@ const (
 	QueryParts
 	// QueryLocks lists the locks on up to Limit files with IDs from FirstFileID to LastFileID. It sets Locks.
 	QueryLocks
+	// QuerySnapshots lists the snapshots whose names start with Path, by StartAfter and Limit. It sets Snapshots.
+	QuerySnapshots
 )
 
 // Query is a read of the replicated state.
@@ -101,7 +103,7 @@ func (q *Query) Code(c *codec.Codec) {
 
 // Validate checks the kind, the range and the lengths.
 func (q *Query) Validate() error {
-	if q.Kind < QueryFile || q.Kind > QueryLocks {
+	if q.Kind < QueryFile || q.Kind > QuerySnapshots {
 		return fmt.Errorf("unknown query kind %d", q.Kind)
 	}
 	if q.FirstFileID > q.LastFileID {
@@ -208,6 +210,7 @@ type Answer struct {
 	Upload       *Upload
 	Parts        []Part
 	Locks        []Lock
+	Snapshots    []Snapshot
 }
 
 // Code implements codec.Value.
@@ -224,6 +227,7 @@ func (a *Answer) Code(c *codec.Codec) {
 	codec.Optional(c, &a.Upload, (*Upload).Code)
 	codec.Slice(c, &a.Parts, (*Part).Code)
 	codec.Slice(c, &a.Locks, (*Lock).Code)
+	codec.Slice(c, &a.Snapshots, (*Snapshot).Code)
 }
 
 // GetInlineBlob returns the blob of a file that is exactly one blob of up to erasure.InlineLimit bytes.

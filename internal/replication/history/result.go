@@ -24,7 +24,7 @@ const (
 	StatusStale
 	// StatusDeleted: the allocation is deleted.
 	StatusDeleted
-	// StatusNotEmpty: ChangeDeleteAllocation with OnlyIfEmpty found a file.
+	// StatusNotEmpty: ChangeDeleteAllocation with OnlyIfEmpty found a file or a snapshot.
 	StatusNotEmpty
 	// StatusQuotaExceeded: the operation increases the usage to more than the quota.
 	StatusQuotaExceeded
@@ -60,6 +60,18 @@ const (
 	StatusCanceled
 	// StatusLocked: another owner holds a lock that conflicts with that of ChangeSetLock.
 	StatusLocked
+	// StatusSnapshotExists: another snapshot has the name.
+	StatusSnapshotExists
+	// StatusNoSuchSnapshot: no snapshot has the name and the ID.
+	StatusNoSuchSnapshot
+	// StatusSnapshotLocked: the change would delete a snapshot before its LockedUntil.
+	StatusSnapshotLocked
+	// StatusNotSnapshotOwner: a user may not delete the snapshot.
+	StatusNotSnapshotOwner
+	// StatusTooManySnapshots: the allocation has MaxSnapshots.
+	StatusTooManySnapshots
+	// StatusReadOnly: Settings.ReadOnly refuses the change.
+	StatusReadOnly
 )
 
 var statusTexts = [...]string{
@@ -87,6 +99,12 @@ var statusTexts = [...]string{
 	StatusVersionNotGranted: "version is older than the key's grant, and the key has no access to history",
 	StatusBaseUncertain:     "members no longer know which writes preceded this one",
 	StatusCanceled:          "the attempts of the request are canceled",
+	StatusSnapshotExists:    "snapshot already exists",
+	StatusNoSuchSnapshot:    "snapshot not found",
+	StatusSnapshotLocked:    "a snapshot's lock has not ended",
+	StatusNotSnapshotOwner:  "only an admin key or the key that created the snapshot may delete it",
+	StatusTooManySnapshots:  fmt.Sprintf("allocation has reached the limit of %d snapshots", MaxSnapshots),
+	StatusReadOnly:          "allocation is read-only",
 }
 
 func (s Status) String() string {
@@ -119,6 +137,8 @@ type Result struct {
 	Size int64
 	// FileID and ContentVersion are those of the last file that got new content.
 	FileID, ContentVersion uint64
+	// SnapshotVersion is the version that the last ChangeCreateSnapshot named.
+	SnapshotVersion uint64
 }
 
 // GetFileVersion returns the version to give the writer for a later ConditionVersion.
@@ -138,6 +158,7 @@ func (r *Result) Code(c *codec.Codec) {
 	fields.CodeUint(1, &r.FileID)
 	fields.CodeUint(2, &r.ContentVersion)
 	fields.CodeFlag(5, &r.IsRepetition)
+	fields.CodeUint(20, &r.SnapshotVersion)
 	fields.End()
 	codec.Uint(c, &r.Status)
 	codeFlags(c, &r.Duplicate, &r.Superseded, &r.PathAbsent, &hasContent)

@@ -18,6 +18,7 @@ func (o *Operation) MayUseWholeReserve() bool {
 	for index := range o.Changes {
 		switch o.Changes[index].Kind {
 		case ChangeAbortUpload, ChangeAbortBlob, ChangeSettings, ChangePrune, ChangeDeleteAllocation:
+		case ChangeDeleteSnapshot, ChangeMaintainSnapshots:
 		case ChangeCorrectUsage, ChangeAddLocation, ChangeSealRange, ChangeFinishRelease, ChangeDeleteBlobs, ChangeCloseRange:
 		default:
 			return false

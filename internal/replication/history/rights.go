@@ -7,6 +7,8 @@ type Rights struct {
 	IsUser bool
 	// OldestVersion is the lowest version that the sender may read or restore. The log starts above it.
 	OldestVersion uint64
+	// Author is the ID of the user's key.
+	Author string
 }
 
 // Permits reports whether the sender, which has a write grant, may submit operation.
@@ -21,13 +23,29 @@ func (r Rights) Permits(operation *Operation) bool {
 			return false
 		case ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner, ChangeDeleteBlobs, ChangeCloseRange:
 			return false
-		case ChangeRestore, ChangeRestorePrefix:
+		case ChangeMaintainSnapshots, ChangeCreateSnapshot, ChangeDeleteSnapshot:
+			if !r.permitsSnapshotChange(change) {
+				return false
+			}
+		case ChangeRestore, ChangeRestorePrefix, ChangeCopyVersion:
 			if change.Version < r.OldestVersion {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// permitsSnapshotChange lets a user create snapshots without a lock, and delete those of its own key.
+func (r Rights) permitsSnapshotChange(change *Change) bool {
+	switch snapshot := change.Snapshot; {
+	case snapshot == nil || change.Kind == ChangeMaintainSnapshots:
+		return false
+	case change.Kind == ChangeCreateSnapshot:
+		return snapshot.LockedUntil == 0 && change.Version >= r.OldestVersion
+	default:
+		return snapshot.Author != "" && snapshot.Author == r.Author
+	}
 }
 
 // PermitsBatch reports whether the sender may submit every operation of batch.

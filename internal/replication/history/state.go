@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
 // Settings are the replicated options of an allocation. The zero value is the default.
@@ -14,6 +15,9 @@ type Settings struct {
 	QuotaBytes int64
 	// retentionOffset is relative to DefaultRetention, so that a retention of 0 differs from the zero value.
 	retentionOffset time.Duration
+	// ReadOnly refuses each change of a file, and the deletion of the allocation.
+	ReadOnly         bool
+	SnapshotSchedule SnapshotSchedule
 }
 
 // GetRetention returns how long earlier versions should stay readable. The sender of ChangePrune applies it.
@@ -26,6 +30,12 @@ func (s *Settings) applyUpdate(update *SettingsUpdate) {
 	if update.QuotaBytes != nil {
 		s.QuotaBytes = *update.QuotaBytes
 	}
+	if update.ReadOnly != nil {
+		s.ReadOnly = *update.ReadOnly
+	}
+	if update.SnapshotSchedule != nil {
+		s.SnapshotSchedule = *update.SnapshotSchedule
+	}
 	if update.Retention != nil {
 		s.retentionOffset = *update.Retention - DefaultRetention
 	}
@@ -34,6 +44,10 @@ func (s *Settings) applyUpdate(update *SettingsUpdate) {
 // Code implements codec.Value.
 func (s *Settings) Code(c *codec.Codec) {
 	c.Bool(&s.LastWriterWins)
+	fields := c.BeginTagged()
+	fields.CodeFlag(5, &s.ReadOnly)
+	fields.CodeField(6, s.SnapshotSchedule != SnapshotSchedule{}, func() { codeSnapshotSchedule(&s.SnapshotSchedule, c) })
+	fields.End()
 	codec.Int(c, &s.QuotaBytes)
 	codec.Int(c, &s.retentionOffset)
 }
@@ -50,7 +64,7 @@ type State struct {
 	Deleted  bool
 	Settings Settings
 
-	// Horizon is the lowest version that can be read or restored.
+	// Horizon is the lowest version that can be read or restored without a snapshot.
 	Horizon uint64
 	// HorizonTime is Time at Horizon.
 	HorizonTime int64
@@ -65,7 +79,7 @@ type State struct {
 
 	// LastChangeVersion is the last version that changed a file.
 	LastChangeVersion uint64
-	// LastSupersedeVersion is the last version that overwrote or deleted a file.
+	// LastSupersedeVersion is the last version that overwrote or deleted a file, or deleted a snapshot.
 	LastSupersedeVersion uint64
 	// LastDeleteVersion is the last version that deleted a file.
 	LastDeleteVersion uint64
@@ -79,6 +93,7 @@ type State struct {
 	UploadCount, UploadBytes int64
 	Usage                    Usage
 	Spread                   SpreadState
+	Snapshots                SnapshotState
 }
 
 // Code implements codec.Value.
@@ -94,6 +109,7 @@ func (s *State) Code(c *codec.Codec) {
 	fields.CodeUint(12, &s.KeptFileCount)
 	fields.CodeField(13, s.Usage != Usage{}, func() { s.Usage.Code(c) })
 	fields.CodeField(14, s.Spread != SpreadState{}, func() { s.Spread.Code(c) })
+	fields.CodeField(20, s.Snapshots != SnapshotState{}, func() { s.Snapshots.Code(c) })
 	fields.End()
 	codec.Int(c, &s.Time)
 	c.Bool(&s.Deleted)
@@ -134,7 +150,7 @@ func getPrunableVersion(version uint64) uint64 { return version - min(version, R
 
 // IsPrunedTo reports whether everything that only versions below horizon needed is released.
 func (s *State) IsPrunedTo(horizon uint64) bool {
-	return s.Horizon > horizon || (s.Horizon == horizon && s.PendingChunks == 0)
+	return s.Horizon > horizon || (s.Horizon == horizon && s.PendingChunks == 0 && !s.hasExpiredPin())
 }
 
 // HasPrunableData reports whether pruning to the head would be worth a batch.
@@ -144,11 +160,11 @@ func (s *State) HasPrunableData() bool {
 }
 
 // checkVersion reports whether files can be read at version.
-func (s *State) checkVersion(version uint64) Status {
+func (s *State) checkVersion(reader kv.Reader, keys keyBuilder, version uint64) Status {
 	switch {
 	case version > s.Head.Version:
 		return StatusVersionInFuture
-	case version < s.Horizon:
+	case version < s.Horizon && s.Snapshots.findPin(reader, keys, version, version) == 0:
 		return StatusVersionPruned
 	default:
 		return StatusOK

@@ -133,6 +133,8 @@ func (h *Change) validateField(field fieldSet) error {
 		if h.Usage == nil {
 			return errors.New("usage is absent")
 		}
+	case fieldSnapshot:
+		return h.Snapshot.validate(h.Kind)
 	case fieldSpread:
 		return h.Spread.validate(h.Kind)
 	case fieldSettings:
@@ -163,6 +165,11 @@ func (t *Content) validate() error {
 }
 
 func (u *SettingsUpdate) validate() error {
+	if u.SnapshotSchedule != nil {
+		if err := u.SnapshotSchedule.validate(); err != nil {
+			return err
+		}
+	}
 	if u.Retention != nil && *u.Retention < 0 {
 		return fmt.Errorf("retention %s is negative", *u.Retention)
 	}

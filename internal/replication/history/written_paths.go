@@ -2,26 +2,37 @@ package history
 
 // SharingKinds are the changes that give committed content another reference. A rename only moves one.
 var SharingKinds = []ChangeKind{
-	ChangeCopy, ChangeCopyPart, ChangeCompleteUpload, ChangeRestore, ChangeRestorePrefix, ChangeWriteRanges,
+	ChangeCopy, ChangeCopyPart, ChangeCompleteUpload, ChangeRestore, ChangeRestorePrefix, ChangeWriteRanges, ChangeCopyVersion,
 }
 
 // IsPrefix reports whether the paths of a change of this kind are prefixes.
 func (k ChangeKind) IsPrefix() bool { return k.isValid() && changeKinds[k].isPrefix }
 
 func (k ChangeKind) writesFiles() bool {
-	return (k >= ChangePut && k <= ChangeRestorePrefix) || k == ChangeCompleteUpload || k == ChangeSetAttributes || k == ChangeWriteRanges
+	return (k >= ChangePut && k <= ChangeRestorePrefix) || k == ChangeCompleteUpload || k == ChangeSetAttributes || k == ChangeWriteRanges ||
+		k == ChangeCopyVersion
+}
+
+// needsWritableAllocation reports whether Settings.ReadOnly refuses a change of this kind.
+func (k ChangeKind) needsWritableAllocation() bool {
+	return k.writesFiles() || changeKinds[k].addsData || k == ChangeDeleteAllocation
 }
 
 // ListWrittenPaths iterates over the paths and prefixes at which the operation may store or remove a file.
 func (o *Operation) ListWrittenPaths(yield func(string) bool) {
 	for i := range o.Changes {
-		change := &o.Changes[i]
-		if change.Kind.writesFiles() && !yield(change.Path) {
-			return
+		for path := range o.Changes[i].ListWrittenPaths {
+			if !yield(path) {
+				return
+			}
 		}
-		if (change.Kind == ChangeRename || change.Kind == ChangeRenamePrefix) && !yield(change.Source) {
-			return
-		}
+	}
+}
+
+// ListWrittenPaths is Operation.ListWrittenPaths for one change.
+func (h *Change) ListWrittenPaths(yield func(string) bool) {
+	if h.Kind.writesFiles() && yield(h.Path) && (h.Kind == ChangeRename || h.Kind == ChangeRenamePrefix) {
+		yield(h.Source)
 	}
 }
 

@@ -51,6 +51,8 @@ type allocationModel struct {
 	blobs        map[cluster.UniqueID]*blobModel
 	// stagedBlobs lists each blob that a client began to stage.
 	stagedBlobs []cluster.UniqueID
+	// snapshots is nil until the first is created.
+	snapshots map[string]expectedSnapshot
 }
 
 type modelVersion struct {
@@ -164,6 +166,7 @@ func (m *allocationModel) applyBatch(batch *history.SealedBatch) {
 		s.logf("decided: %v version %d, %.8s, results %v", m.id, batch.Version, batch.Hash, listStatuses(effects.Outcome.Results))
 	}
 	m.checkRemoteBlobs(batch, effects)
+	m.checkSnapshots(batch, effects)
 	for _, blob := range effects.Named {
 		m.checkNamedBlob(blob, batch)
 	}

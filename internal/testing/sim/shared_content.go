@@ -9,7 +9,7 @@ import (
 )
 
 // sharingKinds are the changes of drawOperation that make committed content current again.
-var sharingKinds = []history.ChangeKind{history.ChangeCopy, history.ChangeRestore, history.ChangeRestorePrefix}
+var sharingKinds = []history.ChangeKind{history.ChangeCopy, history.ChangeCopyVersion, history.ChangeRestore, history.ChangeRestorePrefix}
 
 // sharingScenarios each store content, and then pass proceed the start of a write that shares it.
 var sharingScenarios = []func(c *client, proceed func(share func())){

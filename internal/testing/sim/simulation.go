@@ -35,6 +35,8 @@ type simulation struct {
 	profile       profile
 	timeouts      gc.Timeouts
 	scrubInterval time.Duration
+	// snapshotRate is the argument of drawChance for operations and queries that use snapshots.
+	snapshotRate int
 
 	// groups[id-1] is group id.
 	groups []*placementGroup

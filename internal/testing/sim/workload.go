@@ -74,6 +74,9 @@ func (c *client) newInlinePut(paths ...string) *operation {
 // drawOperation returns any operation that takes one step, or nil in place of a staged put.
 func (c *client) drawOperation() *operation {
 	s := c.sim
+	if s.drawChance(s.snapshotRate) {
+		return c.newOperation(c.drawSnapshotChange())
+	}
 	if !s.drawChance(s.profile.otherOperationRate) {
 		return c.newInlinePut(s.drawPath())
 	}
@@ -123,6 +126,9 @@ func makeRetentionChange(retention time.Duration) history.Change {
 }
 
 func (c *client) drawQuery() history.Query {
+	if s := c.sim; s.drawChance(s.snapshotRate) {
+		return c.drawSnapshotQuery()
+	}
 	switch s := c.sim; s.random.IntN(10) {
 	case 0:
 		return history.Query{Kind: history.QueryState}

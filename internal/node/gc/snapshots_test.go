@@ -1,0 +1,88 @@
+package gc_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/memstore"
+)
+
+func (f *fixture) createSnapshot(snapshot history.Snapshot) (version uint64) {
+	version = f.getState().Head.Version
+	f.applyChange(history.Change{Kind: history.ChangeCreateSnapshot, Snapshot: &snapshot, Version: version})
+	return version
+}
+
+func (f *fixture) deleteSnapshot(name string) {
+	f.applyChange(history.Change{Kind: history.ChangeDeleteSnapshot, Snapshot: &history.Snapshot{Name: name}})
+}
+
+func TestSnapshotSurvivesTheReplacementOfEveryMember(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	f.client.Put("file", "pinned")
+	version := f.createSnapshot(history.Snapshot{Name: "name"})
+	f.overwriteFile("file", 4*history.RetainedRecords)
+	f.requireFragmentCount(time.Hour, 2)
+	for slot := range cluster.Slot(cluster.MemberCount) {
+		f.KillNodes(cluster.NodeID(slot) + 1)
+		f.ReplaceMember(slot, cluster.NodeID(slot)+11, memstore.New(memstore.SyncManual))
+		f.RequireConverged(10 * time.Minute)
+	}
+	require.NotZero(t, f.RequestCounts[wire.KindFetchStateTransfer])
+
+	f.deleteSnapshot("name")
+	f.Clock.Advance(59 * time.Second)
+	f.requireEarlierContent("file", version, "pinned")
+	f.Clock.Advance(time.Minute)
+	require.Equal(t, 1, f.countKeys(11, kv.SpaceFragment))
+}
+
+func TestDeletedSnapshotKeepsTheLastReadableVersionOfAFile(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("file", "pinned")
+	version := f.createSnapshot(history.Snapshot{Name: "name"})
+	f.overwriteFile("file", 2)
+	f.requireFragmentCount(time.Minute, 2)
+	f.KillNodes(8, 9, 10)
+	f.deleteSnapshot("name")
+	f.requireFragmentCount(time.Hour, 2)
+	f.requireEarlierContent("file", version, "pinned")
+	f.RestartNodes(8, 9, 10)
+	f.requireFragmentCount(5*time.Minute, 1)
+}
+
+func TestSnapshotExpiresWithoutTheFirstMember(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Environment.Clock = shiftedClock{f.client.Process, -100 * time.Hour}
+	f.client.Put("file", "pinned")
+	f.createSnapshot(history.Snapshot{Name: "name", Lifetime: time.Hour})
+	f.overwriteFile("file", 2)
+	f.RestartNodes(1, 3, 4, 5, 6, 7, 8, 9, 10)
+	f.KillNodes(responsibleNode)
+	f.requireFragmentCount(59*time.Minute, 2)
+	f.requireFragmentCount(3*time.Minute, 1)
+	require.Zero(t, f.getState().Snapshots.MaintenanceTime)
+}
+
+func TestScheduleTakesOneSnapshotInEachPeriod(t *testing.T) {
+	const hourCount, keptCount = 8, 3
+	f := newFixture(t, time.Second)
+	schedule := &history.SnapshotSchedule{Hourly: keptCount}
+	f.applyChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{SnapshotSchedule: schedule}})
+	f.Clock.Advance(10 * time.Minute)
+	for range hourCount {
+		f.overwriteFile("file", 2)
+		f.Clock.Advance(time.Hour)
+	}
+	f.requireFragmentCount(0, keptCount)
+	state := f.getState()
+	require.EqualValues(t, keptCount, state.Snapshots.Count)
+	require.EqualValues(t, hourCount+1, state.Snapshots.LastID)
+	require.Less(t, state.Head.Version, uint64(6*(hourCount+1)), "the members do not repeat each other's batches")
+}
