@@ -50,3 +50,13 @@ func listDownNodes(nodes map[cluster.NodeID]*cluster.Node) (down []cluster.NodeI
 	}
 	return down
 }
+
+// sampleUpNodes returns at most maxProbeCount nodes. The order of a map varies, so successive samples cover a large cluster.
+func sampleUpNodes(nodes map[cluster.NodeID]*cluster.Node) (sample []cluster.NodeID) {
+	for id, node := range nodes {
+		if node.Up && len(sample) < maxProbeCount {
+			sample = append(sample, id)
+		}
+	}
+	return sample
+}

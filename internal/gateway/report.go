@@ -18,8 +18,11 @@ const reportInterval = time.Second
 // maxInitialProbeRounds outlast the timeout of a connection, after which the probe of an unreachable node is conclusive.
 const maxInitialProbeRounds = 6
 
-// s3ProbeTimeout is below the time for which a status waits for a report.
-const s3ProbeTimeout = 300 * time.Millisecond
+// The sum of these timeouts is below the time for which a status waits for a report.
+const (
+	s3ProbeTimeout     = 300 * time.Millisecond
+	sampleProbeTimeout = 150 * time.Millisecond
+)
 
 const findingS3PortBlocked api.FindingKind = "s3_port_blocked"
 
@@ -59,11 +62,12 @@ func runReports(ctx context.Context, controlClient reportClient, pool api.NodePo
 }
 
 // answerProbeRequests lets a status test the path of this gateway's saves, until controlClient is closed.
-// A request without a ProbeTimeout asks for a probe of s3Address.
+// A request without a ProbeTimeout asks for a probe of s3Address, and of a sample of the nodes.
 func answerProbeRequests(controlClient *api.Client, pool api.NodePool, s3Address string) {
 	controlClient.AnswerReportRequests(func(request *api.ReportRequest) api.NodeReport {
 		if request.ProbeTimeout == 0 {
-			return api.NodeReport{Findings: probeS3Port(s3Address)}
+			probes := controlClient.ProbeNodes(pool, sampleUpNodes(controlClient.GetMap().Nodes), sampleProbeTimeout)
+			return api.NodeReport{Findings: probeS3Port(s3Address), Probes: probes}
 		}
 		return api.NodeReport{Probes: controlClient.ProbeNodes(pool, request.ProbeTargets, request.ProbeTimeout)}
 	})

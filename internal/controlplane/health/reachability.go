@@ -56,6 +56,10 @@ func (r *Reachability) addRequestedProbes(probesByGateway map[string][]api.Probe
 		for _, probe := range probes {
 			if probe.Error == "" {
 				r.confirmingGateways[probe.Node] = append(r.confirmingGateways[probe.Node], name)
+			} else if isFailed := r.FailuresByGateway[name]; isFailed != nil && r.isReached[probe.Node] {
+				// The probe had finalProbeTimeout, so the success of a peer does not refute it.
+				isFailed[probe.Node] = true
+				r.addProbe("gateway "+name, api.Probe{Node: probe.Node, Error: probe.Error})
 			}
 		}
 	}

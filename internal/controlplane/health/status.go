@@ -71,6 +71,7 @@ func (m *Monitor) gatherStatusInputs(ctx context.Context) (inputs *StatusInputs,
 	inputs.gatewayChecks = <-gatewayChecks
 	inputs.gateways, inputs.refusals = m.listHeardGateways(), m.Refusals.ListCauses()
 	inputs.gatewayReports = m.getGatewayReports(inputs.gateways)
+	inputs.addSampledFailures()
 	gatewayRound := make(chan map[string][]api.Probe, 1)
 	go func() { gatewayRound <- m.collectGatewayProbes(ctx, inputs) }()
 	confirmation := m.confirmProbes(ctx, inputs.View, inputs.Evidence.First, inputs.gatewayReports)

@@ -3,6 +3,7 @@ package health
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -107,13 +108,14 @@ func (s *statusScenario) buildStatus() *api.Status {
 	}
 	evidence.excludeExpiringFragments()
 	b := &statusBuilder{&api.Status{}, &StatusInputs{
-		View: s.view, Evidence: evidence, gateways: s.gateways, gatewayReports: s.gatewayReports,
-		Reachability: newReachability(s.view, s.confirmation, s.gatewayReports),
+		View: s.view, Evidence: evidence, gateways: s.gateways, gatewayReports: maps.Clone(s.gatewayReports),
 	}}
 	b.controllerReports = map[string]*etcdmember.ControllerReport{"follower": {Refreshes: s.refreshes}}
 	// Each gateway has the ID 0.
 	b.gatewayChecks = &Round{Reports: map[cluster.NodeID]TimedReport{0: {NodeReport: s.gatewayCheck}}}
+	b.addSampledFailures()
 	b.addProcessesOfFollowers()
+	b.Reachability = newReachability(s.view, s.confirmation, b.gatewayReports)
 	b.Reachability.addRequestedProbes(s.gatewayProbes)
 	b.summarizeGateways()
 	b.summarizeNodes(func(cluster.NodeID) bool { return false })

@@ -39,7 +39,7 @@ func (m *Monitor) getGatewayReports(gateways []*cluster.Gateway) map[string]api.
 	return reports
 }
 
-// checkGateways has each gateway probe its S3 port. Its heartbeats may precede a failure by seconds.
+// checkGateways has each gateway probe its S3 port and a sample of the nodes. Its heartbeats may precede a failure by seconds.
 func (m *Monitor) checkGateways(ctx context.Context) *Round {
 	requests := map[cluster.NodeID]*api.ReportRequest{}
 	for _, gateway := range m.listHeardGateways() {
@@ -48,6 +48,23 @@ func (m *Monitor) checkGateways(ctx context.Context) *Round {
 		}
 	}
 	return m.GatewayRounds.CollectReports(ctx, requests)
+}
+
+// addSampledFailures adds to gatewayReports the failed probes of checkGateways, which makes their nodes suspects.
+// They precede the heartbeat's probes, so that their short timeout replaces no conclusive failure.
+func (s *StatusInputs) addSampledFailures() {
+	for _, gateway := range s.gateways {
+		report, hasReported := s.gatewayReports[gateway.Name]
+		check := s.gatewayChecks.Reports[cluster.NodeID(gateway.ID)].NodeReport
+		if !hasReported || check == nil {
+			continue
+		}
+		failures := slices.DeleteFunc(slices.Clone(check.Probes), func(probe api.Probe) bool {
+			return probe.Error == "" || s.Evidence.First.Reports[probe.Node].NodeReport == nil
+		})
+		report.Probes = slices.Concat(failures, report.Probes)
+		s.gatewayReports[gateway.Name] = report
+	}
 }
 
 // summarizeGateways finds nothing in a cluster without gateways, which only Go clients and the CLI use.

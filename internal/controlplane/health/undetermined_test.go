@@ -62,3 +62,24 @@ func TestMembersThatAreCutOffFromTheLeaderMayServe(t *testing.T) {
 	s.gatewayReports["g0"], s.reports.Reports[5].Probes = api.GatewayReport{}, reached
 	requireUndetermined(t, s)
 }
+
+func TestIdleGatewayThatIsCutOffFromAQuorumIsNotHealthy(t *testing.T) {
+	s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+	s.addGateway(true, 0)
+	s.probeAllNodes(func(_, _ cluster.NodeID) api.Probe { return api.Probe{} })
+	var successes []api.Probe
+	for id := cluster.NodeID(1); id <= 4; id++ {
+		s.gatewayCheck.Probes = append(s.gatewayCheck.Probes, api.Probe{Node: id, Error: "no answer", IsInconclusive: true})
+		successes = append(successes, api.Probe{Node: id})
+	}
+	s.gatewayProbes = map[string][]api.Probe{"g0": successes}
+	require.Equal(t, api.HealthHealthy, s.buildStatus().Health, "load also causes a short timeout")
+
+	s.gatewayProbes["g0"] = s.gatewayCheck.Probes
+	status := s.buildStatus()
+	require.Equal(t, api.HealthDegraded, status.Health)
+	require.Equal(t, map[api.FindingKind]int{FindingNodeUnreachable: 4, findingQuorumUndetermined: 1}, countFindings(status))
+
+	s.gatewayProbes, s.gatewayCheck.Probes = nil, []api.Probe{{Node: 1, Error: "refused"}}
+	require.Equal(t, map[api.FindingKind]int{FindingNodeUnreachable: 1}, countFindings(s.buildStatus()))
+}
