@@ -46,6 +46,9 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 			responder.Reply(wire.GetMessage(kind).MakeRefusal(wire.StatusNoSpace))
 			return
 		}
+		if kind == wire.KindAccept || kind == wire.KindStage {
+			s.disk.store.WaitForSpace()
+		}
 		// These two waits are the backpressure of bulk transfers, which have their own connections.
 		if kind == wire.KindStage {
 			s.disk.store.WaitForUploadCapacity(len(payload))

@@ -84,7 +84,7 @@ func (w *segmentWriter) rotateSegment(id segmentID) error {
 		_ = syscall.Ftruncate(int(descriptor), w.segment.size.Load())
 	}
 	w.allocatedEnd = 0
-	if err := w.createSegment(id); err != nil {
+	if err := w.createSegment(&segment{id: id}); err != nil {
 		return err
 	}
 	_ = w.allocateBlocks(2 * w.headroom)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,7 +26,7 @@ type move struct {
 	generation uint64
 }
 
-// relocation copies live fragments into one pack. The new locations go to the
+// relocation copies live fragments into packs. The new locations go to the
 // memtable but not to the log: until the next checkpoint, a crash reverts to the sources.
 type relocation struct {
 	store        *Store
@@ -37,25 +38,34 @@ type relocation struct {
 	workStart    time.Time
 }
 
+// relocateSegments gives each generation its own packs, so that long-lived fragments are not copied again with short-lived ones.
 func (s *Store) relocateSegments(victims []*segment, getPolicy func() compactionPolicy) error {
-	s.compactor.lastPack = s.compactor.lastPack.getNext()
-	r := &relocation{
-		store:     s,
-		getPolicy: getPolicy,
-		writer:    segmentWriter{segments: s.segments, salt: s.salt},
-		frame:     newFrame(s.compactor.lastPack.getStart(), nil),
-		workStart: time.Now(),
-	}
-	err := r.writer.createSegment(s.compactor.lastPack)
+	r := &relocation{store: s, getPolicy: getPolicy, writer: segmentWriter{segments: s.segments, salt: s.salt}, workStart: time.Now()}
+	slices.SortStableFunc(victims, func(a, b *segment) int { return cmp.Compare(a.generation, b.generation) })
 	for _, victim := range victims {
+		err := r.selectPack(min(victim.generation+1, maxGeneration))
 		if err == nil {
 			err = r.copySegment(victim)
 		}
+		if err != nil {
+			return errors.Join(err, r.writer.closeSegment())
+		}
 	}
-	if err == nil {
-		err = r.flushFrame()
+	return errors.Join(r.flushFrame(), r.writer.closeSegment())
+}
+
+// selectPack begins a pack, unless the present one has generation and is not full.
+func (r *relocation) selectPack(generation int) error {
+	s := r.store
+	if pack := r.writer.segment; pack != nil && pack.generation == generation && pack.size.Load() < s.getSegmentSize()/2 {
+		return nil
 	}
-	return errors.Join(err, r.writer.closeSegment())
+	if err := r.flushFrame(); err != nil {
+		return err
+	}
+	s.compactor.lastPack = s.compactor.lastPack.getNext()
+	r.frame = newFrame(s.compactor.lastPack.getStart(), r.frame.data)
+	return r.writer.createSegment(&segment{id: s.compactor.lastPack, generation: generation})
 }
 
 // copySegment finds the live fragments of victim through its own records.
@@ -107,12 +117,14 @@ func (r *relocation) copyIfLive(key, value []byte, source location) {
 	}
 	if generation, isCurrent := r.store.isCurrentLocation(key, source); isCurrent {
 		r.moves = append(r.moves, move{bytes.Clone(key), source, r.frame.appendRecord(key, value), generation})
+		r.store.space.forecast.recordProgress(0, source.countLiveBytes(key))
 	}
 }
 
 // countScannedBytes flushes and pauses after each packFrameSize bytes.
 func (r *relocation) countScannedBytes(count int) error {
 	r.scannedBytes += count
+	r.store.space.forecast.recordProgress(int64(count), 0)
 	if r.scannedBytes < packFrameSize {
 		return nil
 	}

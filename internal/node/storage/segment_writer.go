@@ -41,14 +41,15 @@ type segmentWriter struct {
 }
 
 // createSegment closes the present segment, if any, and continues in a new one.
-func (w *segmentWriter) createSegment(id segmentID) error {
+func (w *segmentWriter) createSegment(created *segment) error {
 	if err := w.closeSegment(); err != nil {
 		return err
 	}
 	return w.stall.retryOperation(func() error {
-		file, err := w.segments.directory.createSegmentFile(id)
+		file, err := w.segments.directory.createSegmentFile(created.id)
 		if err == nil {
-			w.file, w.segment = file, w.segments.addSegment(id)
+			w.file, w.segment, created.creationTime = file, created, time.Now()
+			w.segments.addSegment(created)
 		}
 		return err
 	})

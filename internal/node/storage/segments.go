@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,8 +22,11 @@ const (
 
 // segment is one file of frames.
 type segment struct {
-	id   segmentID
-	size atomic.Int64
+	id           segmentID
+	size         atomic.Int64
+	creationTime time.Time
+	// generation counts the relocations of its fragments. It is not stored, so a pack of an earlier process has maxGeneration.
+	generation int
 	// hasOpenFailed describes the last attempt to open the file.
 	hasOpenFailed atomic.Bool
 
@@ -81,7 +85,12 @@ func loadSegments(d *directory) (*segmentSet, error) {
 			if err != nil {
 				return nil, err
 			}
-			set.growSegment(set.addSegment(id), info.Size())
+			loaded := &segment{id: id, creationTime: info.ModTime()}
+			if id.isPack() {
+				loaded.generation = maxGeneration
+			}
+			set.addSegment(loaded)
+			set.growSegment(loaded, info.Size())
 		}
 	}
 	return set, nil
@@ -93,11 +102,10 @@ func (s *segmentSet) isPristine() bool {
 	return len(segments) == 0 || (len(segments) == 1 && segments[0].id == firstLogSegment && s.totalSize.Load() == 0)
 }
 
-func (s *segmentSet) addSegment(id segmentID) *segment {
+func (s *segmentSet) addSegment(added *segment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.segments[id] = &segment{id: id}
-	return s.segments[id]
+	s.segments[added.id] = added
 }
 
 // growSegment raises the recorded size. Only the segment's writer calls it.

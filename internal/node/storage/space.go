@@ -15,9 +15,12 @@ import (
 )
 
 const (
-	// The reserve is 1/reserveDivisor of the capacity, up to maxReserveSize. Space is low below twice the reserve.
-	reserveDivisor = 16
-	maxReserveSize = 2 << 30
+	// The reserve is 1/reserveDivisor of the capacity, within these sizes, and at most 1/minReserveDivisor of it.
+	// Space is low below twice the reserve.
+	reserveDivisor    = 64
+	minReserveDivisor = 16
+	minReserveSize    = 8 << 20
+	maxReserveSize    = 2 << 30
 	// minScaledReserveSize bounds the frequency of a tiny store's checkpoints.
 	minScaledReserveSize = 1 << 20
 	// maxIndexWorkspace is about the largest output of one compaction of the index.
@@ -28,8 +31,8 @@ const (
 	reserveFileSize = 2 << 20
 
 	maxSegmentSize = 256 << 20
-	// A segment is at most 1/minSegmentCount of the capacity, so that its compaction fits in the reserve.
-	minSegmentCount = 64
+	// The reserve holds at least segmentsPerReserve segments, so that a compaction fits in it.
+	segmentsPerReserve = 4
 	// A large store has about segmentGrowthDivisor segments until they reach maxSegmentSize.
 	segmentGrowthDivisor = 16
 
@@ -56,6 +59,7 @@ type spaceSample struct {
 	memtableBytes atomic.Int64
 	// writtenBytes counts the keys and values since Open. overdraftStart is its value when the metadata budget was last positive.
 	writtenBytes, overdraftStart atomic.Int64
+	forecast                     forecast
 }
 
 // Usage is the disk space of a store, in bytes.
@@ -93,17 +97,17 @@ func (s *Store) getRecentUsage() Usage {
 	return s.getSampledUsage()
 }
 
-// GetSpaceLevel implements kv.Store.
+// GetSpaceLevel implements kv.Store. Space is not low while compaction can free enough, because that level refuses saves
+// and shortens the retention.
 func (s *Store) GetSpaceLevel() kv.SpaceLevel {
 	available, reserve := s.getRecentUsage().Available, s.getReserveSize()
-	// A compaction of the index removes its inputs only at its end, and rewrites a small index as a whole.
-	workspace := max(reserve, min(s.space.indexSize.Load(), maxIndexWorkspace))
+	workspace := s.getWorkspaceSize()
 	switch {
 	case available < reserve/2:
 		return kv.SpaceExhausted
-	case available < workspace:
+	case available+s.space.forecast.roundBytes.Load() < workspace:
 		return kv.SpaceReserved
-	case available < workspace+reserve:
+	case available+s.space.forecast.totalBytes.Load() < workspace+reserve:
 		return kv.SpaceLow
 	}
 	return kv.SpaceAvailable
@@ -123,7 +127,16 @@ func (s *Store) GetMetadataBudget() int64 {
 	return max(budget, s.getHeadroom()-(writtenBytes-s.space.overdraftStart.Load()))
 }
 
-func (s *Store) getReserveSize() int64 { return min(s.getCapacity()/reserveDivisor, maxReserveSize) }
+func (s *Store) getReserveSize() int64 {
+	capacity := s.getCapacity()
+	return min(max(capacity/reserveDivisor, minReserveSize), maxReserveSize, capacity/minReserveDivisor)
+}
+
+// getWorkspaceSize returns the space that fragments must leave. A compaction of the index removes
+// its inputs only at its end, and rewrites a small index as a whole.
+func (s *Store) getWorkspaceSize() int64 {
+	return max(s.getReserveSize(), min(s.space.indexSize.Load(), maxIndexWorkspace))
+}
 
 func (s *Store) getCapacity() int64 {
 	if quota := s.options.Capacity; quota > 0 {
@@ -199,7 +212,7 @@ func (s *Store) fitLimitsToReserve() {
 // getSegmentSize returns the size after which a segment is closed.
 func (s *Store) getSegmentSize() int64 {
 	usage := s.getSampledUsage()
-	return min(max(usage.Used/segmentGrowthDivisor, s.options.limits.minSegmentSize), maxSegmentSize, usage.Capacity/minSegmentCount)
+	return min(max(usage.Used/segmentGrowthDivisor, s.options.limits.minSegmentSize), maxSegmentSize, s.getReserveSize()/segmentsPerReserve)
 }
 
 // releaseReserve reports whether it removed the reserve file.

@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// journal/compaction.md has the measurements behind these rules.
+const (
+	// maxVictimCount bounds how long a round keeps segments that it has already emptied.
+	maxVictimCount = 32
+	// maxGeneration is the number of relocations from which fragments count as equally long-lived.
+	maxGeneration = 3
+	// aheadPolicy keeps 1/freeSpaceDivisor of the capacity available, for bursts.
+	freeSpaceDivisor = 32
+)
+
+// compactionPolicy says which segments are worth rewriting, and how fast.
+type compactionPolicy struct {
+	maxLiveFraction float64
+	// pauseFactor is the ratio of pauses to work.
+	pauseFactor int
+	// includesActive allows closing the active log segment early.
+	includesActive bool
+}
+
+// A log segment of small files is about half metadata, which is dead after the
+// checkpoint. A busy store leaves it alone, because its fragments may yet be deleted.
+var (
+	busyPolicy     = compactionPolicy{maxLiveFraction: 0.35, pauseFactor: 3}
+	quietPolicy    = compactionPolicy{maxLiveFraction: 0.8, pauseFactor: 1, includesActive: true}
+	aheadPolicy    = compactionPolicy{maxLiveFraction: 0.9, pauseFactor: 1}
+	lowSpacePolicy = compactionPolicy{maxLiveFraction: 0.9, includesActive: true}
+	// fullPolicy copies up to 49 bytes for each that it frees.
+	fullPolicy = compactionPolicy{maxLiveFraction: 0.98, includesActive: true}
+)
+
+// choosePolicy starts as late as it can, because the space that it keeps available makes each victim denser.
+func (s *Store) choosePolicy() compactionPolicy {
+	switch usage := s.getSampledUsage(); {
+	case s.GetSpaceLevel() != kv.SpaceAvailable:
+		return fullPolicy
+	case usage.Available < s.getWorkspaceSize()+3*s.getReserveSize()/2:
+		return lowSpacePolicy
+	case usage.Available < usage.Capacity/freeSpaceDivisor:
+		return aheadPolicy
+	case s.isQuiet.Load():
+		return quietPolicy
+	}
+	return busyPolicy
+}
+
+// segmentUsage is a segment with its live bytes at the last checkpoint.
+type segmentUsage struct {
+	*segment
+	liveBytes int64
+}
+
+func (u segmentUsage) getLiveFraction() float64 {
+	return float64(u.liveBytes) / float64(max(u.size.Load(), 1))
+}
+
+func (u segmentUsage) getDeadBytes() int64 { return u.size.Load() - u.liveBytes }
+
+// getPriority is the ratio of benefit to cost. The fragments of a young segment still die quickly, so waiting makes it cheaper.
+func (u segmentUsage) getPriority(now time.Time) float64 {
+	return float64(u.getDeadBytes()) * float64(max(now.Sub(u.creationTime), 1)) / float64(u.liveBytes)
+}
+
+// countReclaimableBytes returns what lowSpacePolicy would free.
+func (s *Store) countReclaimableBytes(closed []segmentUsage) (byteCount int64) {
+	for _, usage := range closed {
+		if usage.getLiveFraction() <= lowSpacePolicy.maxLiveFraction {
+			byteCount += usage.getDeadBytes()
+		}
+	}
+	return byteCount
+}
+
+// chooseVictims returns the segments of one round, or none if they would free too little.
+func (s *Store) chooseVictims(closed []segmentUsage, policy compactionPolicy) (victims []*segment) {
+	now, minReclaimedBytes := time.Now(), s.getMinReclaimedBytes()
+	closed = slices.DeleteFunc(closed, func(usage segmentUsage) bool {
+		// Small segments join any round, so that they do not accumulate.
+		return usage.getLiveFraction() > policy.maxLiveFraction && usage.size.Load() >= minReclaimedBytes
+	})
+	slices.SortFunc(closed, func(a, b segmentUsage) int { return cmp.Compare(b.getPriority(now), a.getPriority(now)) })
+	if policy == fullPolicy {
+		// The free space may hold only one victim.
+		minReclaimedBytes /= 16
+	}
+	maxRoundSize := min(3*s.getReserveSize()/4, s.getSampledUsage().Available/2)
+	var liveBytes, deadBytes int64
+	for _, usage := range closed {
+		if deadBytes > minReclaimedBytes && (liveBytes+deadBytes+usage.size.Load() > maxRoundSize || len(victims) >= maxVictimCount) {
+			break
+		}
+		// The packs must leave disk space for the checkpoint that makes the victims dead.
+		if liveBytes+usage.liveBytes <= s.getFilesystemFreeBytes()/2 {
+			victims = append(victims, usage.segment)
+			liveBytes, deadBytes = liveBytes+usage.liveBytes, deadBytes+usage.getDeadBytes()
+		}
+	}
+	if deadBytes <= minReclaimedBytes {
+		return nil
+	}
+	return victims
+}

@@ -1,0 +1,51 @@
+package storage
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxSpaceDelay bounds one call of WaitForSpace, which delays the other requests of its connection too.
+	maxSpaceDelay     = 100 * time.Millisecond
+	spacePollInterval = 2 * time.Millisecond
+	// No write waits for a compaction that has made no progress for progressTimeout.
+	progressTimeout = 2 * time.Second
+)
+
+// forecast is the space that compaction is about to free. Only the compactor changes it.
+type forecast struct {
+	// roundBytes is the scanned part of the running round's victims. totalBytes also covers the further rounds.
+	roundBytes, totalBytes atomic.Int64
+	progressTime           atomic.Int64 // since processStart
+}
+
+func (f *forecast) reset(totalBytes int64) {
+	f.roundBytes.Store(0)
+	f.totalBytes.Store(totalBytes)
+	f.progressTime.Store(int64(time.Since(processStart)))
+}
+
+// recordProgress takes negative counts for the removal of a segment.
+func (f *forecast) recordProgress(scannedBytes, copiedBytes int64) {
+	f.roundBytes.Store(max(f.roundBytes.Load()+scannedBytes, 0))
+	f.totalBytes.Store(max(f.totalBytes.Load()+copiedBytes, 0))
+	f.progressTime.Store(int64(time.Since(processStart)))
+}
+
+// WaitForSpace slows writes to the pace of compaction, which they would otherwise outrun until the store refuses them.
+// It returns at once if compaction cannot prevent that. It must precede the caller's locks.
+func (s *Store) WaitForSpace() {
+	if !s.isCompactionBehind() {
+		return
+	}
+	for start := time.Now(); s.sleep(spacePollInterval) == nil && time.Since(start) < maxSpaceDelay && s.isCompactionBehind(); {
+	}
+}
+
+func (s *Store) isCompactionBehind() bool {
+	f, reserve := &s.space.forecast, s.getReserveSize()
+	spareBytes := s.getSampledUsage().Available - s.getWorkspaceSize()
+	return spareBytes+f.roundBytes.Load() < reserve/2 && spareBytes+f.totalBytes.Load() >= reserve &&
+		time.Since(processStart)-time.Duration(f.progressTime.Load()) < progressTimeout
+}

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/testing/kvtest"
+)
+
+// overwriteLoad replaces fragments as fast as the store admits them, as a node would.
+type overwriteLoad struct {
+	store    *Store
+	random   *rand.Rand
+	fragment []byte
+	keyCount int
+	// hotShare of the writes go to a tenth of the keys.
+	hotShare     float64
+	refusedCount int
+}
+
+// startOverwriteLoad fills liveFraction of the capacity, in a random order.
+func startOverwriteLoad(store *Store, liveFraction, hotShare float64, fragmentSize int) *overwriteLoad {
+	l := &overwriteLoad{store: store, random: rand.New(rand.NewPCG(1, 2)), hotShare: hotShare}
+	l.fragment = kvtest.NewGenerator(1).GenerateBytes(fragmentSize)
+	l.keyCount = int(liveFraction*float64(store.getCapacity())) / fragmentSize
+	for _, index := range l.random.Perm(l.keyCount) {
+		l.writeFragment(index)
+	}
+	return l
+}
+
+// writeFragment repeats a refused write, so that the live data stays constant.
+func (l *overwriteLoad) writeFragment(index int) {
+	l.store.WaitForSpace()
+	if l.store.GetSpaceLevel() != kv.SpaceAvailable {
+		l.refusedCount++
+	}
+	for deadline := time.Now().Add(time.Second); l.store.GetSpaceLevel() != kv.SpaceAvailable && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
+	position := l.store.Write([]kv.Mutation{{Key: makeFragmentKey(index), Value: l.fragment}})
+	if index%8 == 0 {
+		kvtest.WaitForSync(l.store, position)
+	}
+}
+
+func (l *overwriteLoad) overwriteFragments(count int) {
+	for range count {
+		hotCount := l.keyCount / 10
+		if l.random.Float64() < l.hotShare {
+			l.writeFragment(l.random.IntN(hotCount))
+		} else {
+			l.writeFragment(hotCount + l.random.IntN(l.keyCount-hotCount))
+		}
+	}
+}
+
+// countWrittenBytes returns what the process has passed to write system calls.
+func countWrittenBytes(b *testing.B) (byteCount int64) {
+	content, err := os.ReadFile("/proc/self/io")
+	if err != nil {
+		b.Skip(err)
+	}
+	_, remainder, _ := strings.Cut(string(content), "wchar:")
+	_, err = fmt.Sscan(remainder, &byteCount)
+	require.NoError(b, err)
+	return byteCount
+}
+
+// One iteration overwrites as many bytes as are live, after as many for the warm-up.
+func BenchmarkOverwrites(b *testing.B) {
+	const fragmentSize = 11 << 10
+	for _, livePercent := range []float64{75, 85} {
+		for name, hotShare := range map[string]float64{"Uniform": 0.1, "Mixed": 0.9} {
+			b.Run(fmt.Sprint(name, livePercent), func(b *testing.B) {
+				options := newTestOptions(vfs.Default, defaultLimits)
+				options.Capacity = 1 << 30
+				store, err := Open(b.TempDir(), options)
+				require.NoError(b, err)
+				load := startOverwriteLoad(store, livePercent/100, hotShare, fragmentSize)
+				load.overwriteFragments(load.keyCount)
+				startBytes := countWrittenBytes(b)
+				for b.Loop() {
+					load.overwriteFragments(load.keyCount)
+				}
+				b.ReportMetric(float64(countWrittenBytes(b)-startBytes)/float64(b.N*load.keyCount*fragmentSize), "amplification")
+				b.ReportMetric(float64(load.refusedCount), "refusals")
+				require.NoError(b, store.Close())
+			})
+		}
+	}
+}
