@@ -39,11 +39,13 @@ func exchangePaths(t *testing.T, first, second string) {
 }
 
 // requireRefusedStart runs a node on directory, and requires that it exits with expectedMessage and changes no file.
-func requireRefusedStart(t *testing.T, c *clustertest.Cluster, name, directory, expectedMessage string) {
+func requireRefusedStart(t *testing.T, c *clustertest.Cluster, name, directory, expectedMessage string, flags ...string) {
 	t.Helper()
 	expectedHashes := hashFiles(t, directory)
-	result := c.Run("node", "--name", name, "--data-dir", directory, "--listen", "127.0.0.1:0",
-		"--controllers", c.GetProcess("controller-0").Address, "--join-token-file", filepath.Join(c.Directory, "credentials", "join-token"))
+	result := c.Run(append([]string{
+		"node", "--name", name, "--data-dir", directory, "--listen", "127.0.0.1:0",
+		"--controllers", c.GetProcess("controller-0").Address, "--join-token-file", filepath.Join(c.Directory, "credentials", "join-token"),
+	}, flags...)...)
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stderr, expectedMessage)
 	require.Equal(t, expectedHashes, hashFiles(t, directory))

@@ -13,7 +13,7 @@ const (
 )
 
 // pathFlags select a cluster or a directory. An empty value, as from an unset variable, would silently select the default one.
-var pathFlags = []string{configFlag, directoryFlag, "data-dir", "output", "restore-from", cacheDirectoryFlag}
+var pathFlags = []string{configFlag, directoryFlag, "data-dir", "bulk-dir", "output", "restore-from", cacheDirectoryFlag}
 
 func checkPathFlags(command *cobra.Command) error {
 	for _, name := range pathFlags {

@@ -17,6 +17,8 @@ type Config struct {
 	Name string
 	// DataDirectory is created if it does not exist.
 	DataDirectory string
+	// BulkDirectory, if set, is an existing directory on a second device, for large fragments.
+	BulkDirectory string
 	// ListenAddress is the host:port to bind.
 	ListenAddress string
 	// AdvertiseAddress is the host:port that peers dial. The default is the address that is bound.
@@ -27,7 +29,7 @@ type Config struct {
 	Controllers []string
 	// JoinToken authenticates the cluster and the node to each other.
 	JoinToken string
-	// CapacityBytes, if positive, limits the size of the store. The default is the size of the filesystem.
+	// CapacityBytes, if positive, limits the size of the store, or of its part in BulkDirectory. The default is the size of the filesystem.
 	CapacityBytes int64
 	Collection    gc.Timeouts
 	Repair        repair.Options

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,8 +58,8 @@ type dataDirectory struct {
 	path              string
 	options           storage.Options
 	unreadableTimeout time.Duration
-	// handle holds the lock that keeps a second process out.
-	handle *os.File
+	// The handles hold the locks that keep a second process out. bulkHandle may be nil.
+	handle, bulkHandle *os.File
 
 	active inspectedStore
 	// setAside is ordered from the latest to the earliest.
@@ -66,7 +67,10 @@ type dataDirectory struct {
 }
 
 func newDataDirectory(config *Config, onFatal func(error)) *dataDirectory {
-	options := storage.Options{Capacity: config.CapacityBytes, OnFatal: onFatal, VerifyFragment: verifyFragment, Logger: config.Logger}
+	options := storage.Options{
+		BulkDirectory: config.BulkDirectory, Capacity: config.CapacityBytes,
+		OnFatal: onFatal, VerifyFragment: verifyFragment, Logger: config.Logger,
+	}
 	return &dataDirectory{path: config.DataDirectory, options: options, unreadableTimeout: defaultUnreadableTimeout}
 }
 
@@ -74,16 +78,32 @@ func (d *dataDirectory) acquireLock() (err error) {
 	if err := os.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	if d.handle, err = os.Open(d.path); err != nil {
+	if d.handle, err = lockDirectory(d.path); err != nil || d.options.BulkDirectory == "" {
 		return err
 	}
-	if err := syscall.Flock(int(d.handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return errors.Join(fmt.Errorf("lock %s, which another node may be using: %w", d.path, err), d.handle.Close())
+	if d.bulkHandle, err = lockDirectory(d.options.BulkDirectory); err != nil {
+		return errors.Join(fmt.Errorf("--bulk-dir must be an existing directory of its own; is its disk mounted? %w", err), d.handle.Close())
 	}
 	return nil
 }
 
-func (d *dataDirectory) releaseLock() error { return d.handle.Close() }
+func lockDirectory(path string) (*os.File, error) {
+	handle, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another node may be using: %w", path, err), handle.Close())
+	}
+	return handle, nil
+}
+
+func (d *dataDirectory) releaseLock() (err error) {
+	if d.bulkHandle != nil {
+		err = d.bulkHandle.Close()
+	}
+	return errors.Join(err, d.handle.Close())
+}
 
 // inspectStores changes nothing. It returns an error unless the active store is usable, or the store itself is at fault.
 func (d *dataDirectory) inspectStores(ctx context.Context) error {
@@ -106,15 +126,21 @@ func (d *dataDirectory) inspectStores(ctx context.Context) error {
 			d.active.owner = api.GetStoreOwner(credentials)
 		}
 	}
-	return d.inspectSetAsideStores()
+	if err := d.inspectSetAsideStores(); err != nil {
+		return err
+	}
+	return d.checkBulkOwners()
 }
 
-func (d *dataDirectory) inspectSetAsideStores() error {
-	entries, err := os.ReadDir(d.path)
+func (d *dataDirectory) inspectSetAsideStores() (err error) {
 	d.setAside = nil
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), unusableStorePrefix) || strings.HasPrefix(entry.Name(), foreignStorePrefix) {
-			d.setAside = append(d.setAside, d.inspectStore(filepath.Join(d.path, entry.Name())))
+	for _, parent := range slices.Compact([]string{d.path, cmp.Or(d.options.BulkDirectory, d.path)}) {
+		entries, readErr := os.ReadDir(parent)
+		err = errors.Join(err, readErr)
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name(), unusableStorePrefix) || strings.HasPrefix(entry.Name(), foreignStorePrefix) {
+				d.setAside = append(d.setAside, d.inspectStore(filepath.Join(parent, entry.Name())))
+			}
 		}
 	}
 	getTime := func(store inspectedStore) string { return store.path[strings.LastIndex(store.path, "-"):] }

@@ -31,6 +31,8 @@ const (
 type salvage struct {
 	server *server
 	path   string
+	// directories has those of the store's devices, and ends with path.
+	directories []string
 	// isOwn allows deletions.
 	isOwn bool
 	// caughtUp has the groups whose history the node has obtained. There, a fragment that it does not record as missing is not needed.
@@ -62,6 +64,7 @@ func (s *server) startSalvages(ctx context.Context) {
 		}
 		if isOwn || !store.hasOwner() {
 			v := &salvage{server: s, path: store.path, isOwn: isOwn, caughtUp: map[cluster.GroupID]bool{}}
+			v.directories = s.directory.listSetAsideDirectories(store.path)
 			v.released, v.pendingOffers = map[replicaSlot]bool{}, map[replicaSlot]*pendingOffer{}
 			v.allowHandovers, v.allowLossProofs = s.node.BeginSalvage(), s.node.GetRepairer().SuspendLossProofs()
 			go v.run(ctx)
@@ -93,7 +96,7 @@ func (v *salvage) run(ctx context.Context) {
 			v.allowLossProofs()
 		}
 		if err == nil && keptCount == 0 && v.isRebuilt && v.isOwn {
-			if err = v.deletePath(v.path); err == nil {
+			if err = v.deletePaths(v.directories...); err == nil {
 				logger.Info("deleted a store that was set aside")
 				return
 			}
@@ -143,7 +146,7 @@ func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
 	for _, offer := range v.pendingOffers {
 		offer.err = nil
 	}
-	segments, err := storage.ListSegmentFiles(v.path)
+	segments, err := storage.ListSegmentFiles(v.directories...)
 	for _, segment := range segments {
 		for v.server.control.GetMap().Maintenance.IsRepairPaused && wait.Sleep(ctx, rebuildPollInterval) {
 		}
@@ -153,7 +156,7 @@ func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
 		v.updateProgress()
 		isDispensable := v.copySegment(ctx, segment)
 		if isDispensable && v.isOwn {
-			err = errors.Join(err, v.deletePath(segment.Path))
+			err = errors.Join(err, v.deletePaths(segment.Path))
 		} else {
 			keptCount++
 		}
@@ -174,7 +177,7 @@ type replicaSlot struct {
 // copySegment reports whether the node now has each fragment of the segment that anyone needs from it.
 func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) (isDispensable bool) {
 	s, hasSpace, hasDamage := v.server, false, false
-	s.gate.run(func() { hasSpace = s.disk.store.GetUsage().Available > segment.Size })
+	s.gate.run(func() { hasSpace = s.disk.store.HasSpaceFor(segment.Size) })
 	// unsettled has the fragments that may be needed, and are not in the active store.
 	unsettled := map[replicaSlot]map[wire.FragmentAddress][]byte{}
 	start := time.Now()
@@ -256,8 +259,8 @@ func (v *salvage) isReleased(ctx context.Context, fragments replicaSlot) bool {
 	return v.released[fragments]
 }
 
-// deletePath first syncs the copies.
-func (v *salvage) deletePath(path string) error {
+// deletePaths first syncs the copies.
+func (v *salvage) deletePaths(paths ...string) error {
 	isSynced := false
 	v.server.gate.run(func() {
 		v.server.disk.flush()
@@ -266,5 +269,10 @@ func (v *salvage) deletePath(path string) error {
 	if !isSynced {
 		return context.Canceled
 	}
-	return os.RemoveAll(path)
+	for _, path := range paths {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	return nil
 }

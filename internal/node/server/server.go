@@ -43,7 +43,7 @@ type server struct {
 	diskQueue     node.DiskQueue
 	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
 	router *router.Router
-	// filesystemID is the result of readFilesystemID for the data directory.
+	// filesystemID is the result of readFilesystemID for the bulk directory, or else the data directory.
 	filesystemID string
 	// baselines maps the round of a recent report to its *repair.Baseline.
 	baselines sync.Map
@@ -137,6 +137,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.reportSpace(ctx) })
 	workers.Go(func() { s.runErasures(ctx) })
 	workers.Go(func() { s.probeDisk(ctx) })
+	workers.Go(func() { s.probeBulkDevice(ctx) })
 	workers.Go(func() { s.followCatalog(ctx) })
 	s.startSalvages(ctx)
 	s.control.FollowPeerRevocations(pool)
@@ -170,7 +171,7 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 	env.Clock = gatedClock{env.Clock, &s.gate}
 	s.diskQueue = newDiskQueue(&s.gate)
 	collection := s.makeCollectionOptions(ctx, env)
-	s.filesystemID = readFilesystemID(s.config.DataDirectory)
+	s.filesystemID = readFilesystemID(cmp.Or(s.config.BulkDirectory, s.config.DataDirectory))
 	config := node.Config{RunID: s.control.RunID, WriteLatency: &s.writeLatency, DiskQueue: s.diskQueue, Collection: collection}
 	config.Config = repair.Config{
 		Node:        id,

@@ -158,7 +158,7 @@ func BenchmarkMillionFiles(b *testing.B) {
 	}
 	b.Run("Compact", func(b *testing.B) {
 		require.NoError(b, store.Compact())
-		b.ReportMetric(float64(store.segments.totalSize.Load())/fileCount, "segment-B/file")
+		b.ReportMetric(float64(store.main.segmentBytes.Load())/fileCount, "segment-B/file")
 		b.ReportMetric(float64(store.GetUsage().Used)/fileCount, "disk-B/file")
 	})
 }

@@ -143,7 +143,7 @@ func (s *Store) ingestFrozenMemtable() error {
 	}
 	c.advanceState(changes)
 	s.publishKeys(frozen)
-	s.GetUsage() // The samples must count the new table before they stop counting its memtable.
+	s.sampleMainDevice() // The samples must count the new table before they stop counting its memtable.
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

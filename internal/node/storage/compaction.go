@@ -17,6 +17,8 @@ type compactor struct {
 	mutex sync.Mutex
 	// lastPack only increases, because reuse of an ID could misdirect a read that is in progress.
 	lastPack segmentID
+	// bulkSerial is that of the main device's bulkMarker.
+	bulkSerial uint64
 	// attempted holds the victims that still exist, with the time of their round. They have a damaged or unreadable live fragment.
 	attempted map[segmentID]time.Time
 }
@@ -26,61 +28,75 @@ func (s *Store) Compact() error {
 	if err := s.Checkpoint(); err != nil {
 		return err
 	}
-	return s.compactSegments(func() compactionPolicy { return lowSpacePolicy })
+	return s.compactSegments(func(*device) compactionPolicy { return lowSpacePolicy })
 }
 
 // compactSegments runs rounds until no segment is worth rewriting. Each round ends
 // with a checkpoint, so no pack with unrecorded fragments exists when segments are removed.
-func (s *Store) compactSegments(getPolicy func() compactionPolicy) (err error) {
+func (s *Store) compactSegments(getPolicy policySource) (err error) {
 	s.compactor.mutex.Lock()
 	defer s.compactor.mutex.Unlock()
 	defer func() {
-		if err != nil {
-			s.space.forecast.reset(0)
+		for _, d := range s.devices {
+			if err != nil {
+				d.forecast.reset(0)
+			}
 		}
 	}()
 	maps.DeleteFunc(s.compactor.attempted, func(_ segmentID, attemptTime time.Time) bool {
 		return time.Since(attemptTime) >= s.options.limits.relocationRetryDelay
 	})
-	if getPolicy().includesActive {
+	if getPolicy(s.main).includesActive {
 		// The rotation and its checkpoint may need the space of the segments that are dead already.
-		if _, err := s.removeDeadSegments(getPolicy()); err != nil {
+		if _, err := s.removeDeadSegments(getPolicy); err != nil {
 			return err
 		}
-		if err := s.rotateSparseSegment(getPolicy()); err != nil {
+		if err := s.rotateSparseSegment(getPolicy(s.main)); err != nil {
 			return err
 		}
 	}
 	for {
-		closed, err := s.removeDeadSegments(getPolicy())
+		closed, err := s.removeDeadSegments(getPolicy)
 		if err != nil {
 			return err
 		}
-		policy, reclaimableBytes := getPolicy(), s.countReclaimableBytes(closed)
-		victims := s.chooseVictims(closed, policy)
-		if len(victims) == 0 && policy.maxLiveFraction >= lowSpacePolicy.maxLiveFraction {
-			reclaimableBytes = 0
-		}
-		s.space.forecast.reset(reclaimableBytes)
-		if len(victims) == 0 {
+		rounds := s.planRounds(closed, getPolicy)
+		if len(rounds) == 0 {
 			return s.restoreReserve()
 		}
-		if err := errors.Join(s.relocateSegments(victims, getPolicy), s.Checkpoint()); err != nil {
+		if err := s.runRounds(rounds, getPolicy); err != nil {
 			return err
-		}
-		for _, victim := range victims {
-			s.compactor.attempted[victim.id] = time.Now()
 		}
 	}
 }
 
+func (s *Store) runRounds(rounds []round, getPolicy policySource) (err error) {
+	var victims []*segment
+	firstSerial := s.compactor.bulkSerial
+	for _, planned := range rounds {
+		if err == nil {
+			victims, err = append(victims, planned.victims...), s.relocateSegments(planned, getPolicy)
+		}
+	}
+	if err := errors.Join(err, s.Checkpoint()); err != nil {
+		return err
+	}
+	for _, victim := range victims {
+		s.compactor.attempted[victim.id] = time.Now()
+	}
+	if s.compactor.bulkSerial == firstSerial {
+		return nil
+	}
+	return s.advanceBulkSerial()
+}
+
 // restoreReserve creates the reserve file, except in a store that is smaller than the file. It removes one that exceeds Options.Capacity.
 func (s *Store) restoreReserve() error {
-	if s.options.Capacity > 0 && s.getQuotaFreeBytes() < reserveFileSize+2*s.getHeadroom() {
+	if s.main.getQuotaFreeBytes() < reserveFileSize+2*s.getHeadroom() {
 		s.directory.releaseReserve()
 		return nil
 	}
-	if s.segments.totalSize.Load() < reserveFileSize || s.GetSpaceLevel() != kv.SpaceAvailable {
+	if s.getUsedBytes()-s.main.indexSize.Load() < reserveFileSize || s.GetSpaceLevel() != kv.SpaceAvailable {
 		return nil
 	}
 	return s.directory.createReserve()
@@ -125,7 +141,7 @@ func (s *Store) listClosedSegments() (closed []segmentUsage) {
 
 // removeDeadSegments returns the closed segments that may become victims. It pauses, because a filesystem
 // may discard the freed blocks at once, and the log's syncs then wait for the disk.
-func (s *Store) removeDeadSegments(policy compactionPolicy) (remaining []segmentUsage, err error) {
+func (s *Store) removeDeadSegments(getPolicy policySource) (remaining []segmentUsage, err error) {
 	for _, usage := range s.listClosedSegments() {
 		if usage.liveBytes != 0 {
 			if s.compactor.attempted[usage.id].IsZero() {
@@ -137,9 +153,9 @@ func (s *Store) removeDeadSegments(policy compactionPolicy) (remaining []segment
 		if err := s.segments.removeSegment(usage.segment); err != nil {
 			return nil, err
 		}
-		s.space.forecast.recordProgress(-usage.size.Load(), -usage.size.Load())
+		usage.device.forecast.recordProgress(-usage.size.Load(), -usage.size.Load())
 		delete(s.compactor.attempted, usage.id)
-		if err := s.sleep(time.Since(start) * time.Duration(policy.pauseFactor)); err != nil {
+		if err := s.sleep(time.Since(start) * s.getPauseFactor(getPolicy)); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,8 +13,6 @@ import (
 const (
 	// maxVictimCount bounds how long a round keeps segments that it has already emptied.
 	maxVictimCount = 32
-	// maxGeneration is the number of relocations from which fragments count as equally long-lived.
-	maxGeneration = 3
 	// aheadPolicy keeps 1/freeSpaceDivisor of the capacity available, for bursts.
 	freeSpaceDivisor = 32
 )
@@ -38,14 +37,23 @@ var (
 	fullPolicy = compactionPolicy{maxLiveFraction: 0.98, includesActive: true}
 )
 
+// policySource returns the present policy for a device.
+type policySource func(*device) compactionPolicy
+
+// getPauseFactor follows the most urgent device, because one goroutine serves both.
+func (s *Store) getPauseFactor(getPolicy policySource) time.Duration {
+	return time.Duration(min(getPolicy(s.main).pauseFactor, getPolicy(s.getLastDevice()).pauseFactor))
+}
+
 // choosePolicy starts as late as it can, because the space that it keeps available makes each victim denser.
-func (s *Store) choosePolicy() compactionPolicy {
-	switch usage := s.getSampledUsage(); {
-	case s.GetSpaceLevel() != kv.SpaceAvailable:
+func (s *Store) choosePolicy(d *device) compactionPolicy {
+	s.sampleFreeSpaceIfDue()
+	switch available := d.getAvailableBytes(); {
+	case d.getSpaceLevel() != kv.SpaceAvailable:
 		return fullPolicy
-	case usage.Available < s.getWorkspaceSize()+3*s.getReserveSize()/2:
+	case available < d.getWorkspaceSize()+3*d.getReserveSize()/2:
 		return lowSpacePolicy
-	case usage.Available < usage.Capacity/freeSpaceDivisor:
+	case available < d.getCapacity()/freeSpaceDivisor:
 		return aheadPolicy
 	case s.isQuiet.Load():
 		return quietPolicy
@@ -71,7 +79,7 @@ func (u segmentUsage) getPriority(now time.Time) float64 {
 }
 
 // countReclaimableBytes returns what lowSpacePolicy would free.
-func (s *Store) countReclaimableBytes(closed []segmentUsage) (byteCount int64) {
+func countReclaimableBytes(closed []segmentUsage) (byteCount int64) {
 	for _, usage := range closed {
 		if usage.getLiveFraction() <= lowSpacePolicy.maxLiveFraction {
 			byteCount += usage.getDeadBytes()
@@ -80,8 +88,42 @@ func (s *Store) countReclaimableBytes(closed []segmentUsage) (byteCount int64) {
 	return byteCount
 }
 
+// round relocates segments of one device.
+type round struct {
+	victims []*segment
+	// Fragments from minBulkSize go to the bulk device, and the others to the main one.
+	minBulkSize int
+}
+
+// planRounds returns at most one round for each device, and resets the forecasts.
+func (s *Store) planRounds(closed []segmentUsage, getPolicy policySource) (rounds []round) {
+	for _, d := range s.devices {
+		own := slices.DeleteFunc(slices.Clone(closed), func(usage segmentUsage) bool { return usage.device != d })
+		policy, reclaimableBytes := getPolicy(d), countReclaimableBytes(own)
+		planned, movableBytes := round{}, int64(0)
+		if d != s.getLastDevice() {
+			planned, movableBytes = s.planMigration(own)
+		}
+		if len(planned.victims) == 0 {
+			if planned.victims = s.chooseVictims(d, own, policy); d == s.main {
+				planned.minBulkSize = math.MaxInt
+			}
+		}
+		if len(planned.victims) > 0 {
+			rounds = append(rounds, planned)
+		} else if policy.maxLiveFraction >= lowSpacePolicy.maxLiveFraction {
+			reclaimableBytes, movableBytes = 0, 0
+		}
+		d.forecast.reset(max(reclaimableBytes, movableBytes))
+	}
+	return rounds
+}
+
+// getMaxRoundSize bounds the victims, because their copies take space until the round ends.
+func (d *device) getMaxRoundSize() int64 { return min(3*d.getReserveSize()/4, d.getAvailableBytes()/2) }
+
 // chooseVictims returns the segments of one round, or none if they would free too little.
-func (s *Store) chooseVictims(closed []segmentUsage, policy compactionPolicy) (victims []*segment) {
+func (s *Store) chooseVictims(d *device, closed []segmentUsage, policy compactionPolicy) (victims []*segment) {
 	now, minReclaimedBytes := time.Now(), s.getMinReclaimedBytes()
 	closed = slices.DeleteFunc(closed, func(usage segmentUsage) bool {
 		// Small segments join any round, so that they do not accumulate.
@@ -92,14 +134,14 @@ func (s *Store) chooseVictims(closed []segmentUsage, policy compactionPolicy) (v
 		// The free space may hold only one victim.
 		minReclaimedBytes /= 16
 	}
-	maxRoundSize := min(3*s.getReserveSize()/4, s.getSampledUsage().Available/2)
+	maxRoundSize := d.getMaxRoundSize()
 	var liveBytes, deadBytes int64
 	for _, usage := range closed {
 		if deadBytes > minReclaimedBytes && (liveBytes+deadBytes+usage.size.Load() > maxRoundSize || len(victims) >= maxVictimCount) {
 			break
 		}
 		// The packs must leave disk space for the checkpoint that makes the victims dead.
-		if liveBytes+usage.liveBytes <= s.getFilesystemFreeBytes()/2 {
+		if liveBytes+usage.liveBytes <= d.getFilesystemFreeBytes()/2 {
 			victims = append(victims, usage.segment)
 			liveBytes, deadBytes = liveBytes+usage.liveBytes, deadBytes+usage.getDeadBytes()
 		}

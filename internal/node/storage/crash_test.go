@@ -115,9 +115,17 @@ func (w *crashWorkload) run(options Options) error {
 	return store.Close()
 }
 
+// reopenStore is Open, with the bulk device if the image has one.
+func (*crashWorkload) reopenStore(path string, options Options) (*Store, error) {
+	if _, err := options.FS.Stat(testBulkPath); err == nil {
+		options.BulkDirectory = testBulkPath
+	}
+	return Open(path, options)
+}
+
 // requireRecovery checks that image opens with a prefix of the writes that includes the synced ones, and remains usable.
 func (w *crashWorkload) requireRecovery(t *testing.T, image *crashableFS, syncedCount int64, label string) {
-	store, err := Open(testPath, newTestOptions(image, manualLimits))
+	store, err := w.reopenStore(testPath, newTestOptions(image, manualLimits))
 	require.NoError(t, err, label)
 	model := kvtest.LoadModel(t, store)
 	isPrefix := slices.ContainsFunc(w.states[syncedCount:], func(state kvtest.Model) bool { return maps.Equal(state, model) })
@@ -127,7 +135,7 @@ func (w *crashWorkload) requireRecovery(t *testing.T, image *crashableFS, synced
 	secondImage := image.cutPower(0, 0)
 	require.NoError(t, store.Close(), label)
 
-	store, err = Open(testPath, newTestOptions(secondImage, manualLimits))
+	store, err = w.reopenStore(testPath, newTestOptions(secondImage, manualLimits))
 	require.NoError(t, err, label)
 	require.NoError(t, store.Compact(), label)
 	require.Equal(t, model, kvtest.LoadModel(t, store), label)

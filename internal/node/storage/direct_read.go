@@ -20,8 +20,12 @@ func (s *Store) readDirectOrEvict(key []byte, source location) (fragment []byte,
 	if s.log.readUnsynced(fragment, source.address) {
 		return fragment, true
 	}
+	stored := s.segments.getSegment(source.address.getSegment())
+	if stored == nil {
+		return nil, false
+	}
 	// O_DIRECT applies to the open file, so the descriptor of the other readers cannot be shared.
-	file, err := s.directory.fs.Open(s.directory.getSegmentPath(source.address.getSegment()))
+	file, err := s.directory.fs.Open(stored.getPath())
 	if err != nil {
 		return nil, false
 	}

@@ -61,4 +61,4 @@ func (s *Store) GetExhaustion() error {
 }
 
 // isFilesystemFull reports whether a new log segment would get no headroom.
-func (s *Store) isFilesystemFull() bool { return s.getFilesystemFreeBytes() < 2*s.getHeadroom() }
+func (s *Store) isFilesystemFull() bool { return s.main.getFilesystemFreeBytes() < 2*s.getHeadroom() }

@@ -16,18 +16,20 @@ const probeFileName = "PROBE"
 func (s *Store) CheckFiles() error {
 	// A segment is listed only after its file exists, so the directory is read second.
 	segments := s.segments.listSegments()
-	names, err := s.directory.fs.List(s.directory.getPath(segmentDirectoryName))
-	if err != nil {
-		return err
-	}
-	isPresent := make(map[string]bool, len(names))
-	for _, name := range names {
-		isPresent[name] = true
+	isPresent := make(map[string]bool, len(segments))
+	for _, d := range s.devices {
+		names, err := d.fs.List(d.getPath(segmentDirectoryName))
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			isPresent[name] = true
+		}
 	}
 	for _, segment := range segments {
 		var err error
 		if !isPresent[segment.id.getFileName()] {
-			err = fmt.Errorf("%s does not exist", s.directory.getSegmentPath(segment.id))
+			err = fmt.Errorf("%s does not exist", segment.getPath())
 		} else if segment.hasOpenFailed.Load() {
 			err = s.segments.openSegment(segment)
 		}
@@ -50,8 +52,13 @@ func (s *segment) isRemoved() bool {
 
 // ProbeDevice writes and syncs a file that holds no data. It returns only the errors of a device that has failed.
 // Others, such as a full filesystem or a deleted directory, leave the store readable.
-func (s *Store) ProbeDevice() error {
-	file, err := s.directory.fs.OpenReadWrite(s.directory.getPath(probeFileName), vfs.WriteCategoryUnspecified)
+func (s *Store) ProbeDevice() error { return s.main.probeDevice() }
+
+// ProbeBulkDevice is ProbeDevice for Options.BulkDirectory, which must be set.
+func (s *Store) ProbeBulkDevice() error { return s.bulk.probeDevice() }
+
+func (d *device) probeDevice() error {
+	file, err := d.fs.OpenReadWrite(d.getPath(probeFileName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = file.WriteAt([]byte{'\n'}, 0)
 		err = errors.Join(err, file.SyncData(), file.Close())

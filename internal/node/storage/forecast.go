@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -44,8 +45,12 @@ func (s *Store) WaitForSpace() {
 }
 
 func (s *Store) isCompactionBehind() bool {
-	f, reserve := &s.space.forecast, s.getReserveSize()
-	spareBytes := s.getSampledUsage().Available - s.getWorkspaceSize()
+	return slices.ContainsFunc(s.devices, (*device).isCompactionBehind)
+}
+
+func (d *device) isCompactionBehind() bool {
+	f, reserve := &d.forecast, d.getReserveSize()
+	spareBytes := d.getAvailableBytes() - d.getWorkspaceSize()
 	return spareBytes+f.roundBytes.Load() < reserve/2 && spareBytes+f.totalBytes.Load() >= reserve &&
 		time.Since(processStart)-time.Duration(f.progressTime.Load()) < progressTimeout
 }

@@ -61,7 +61,7 @@ func (d *directory) loadFormat() (format storeFormat, err error) {
 
 // checkPristine tells an interrupted creation from a store that has lost its format file.
 func (d *directory) checkPristine() error {
-	segments, err := loadSegments(d)
+	segments, err := loadSegments([]*device{{directory: d}})
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil

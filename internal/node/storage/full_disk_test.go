@@ -23,7 +23,7 @@ func TestMemtableCountsAsUsedSpace(t *testing.T) {
 	kvtest.WaitForSync(store, store.Write([]kv.Mutation{{Key: makeColdKey(0), Value: make([]byte, valueSize)}}))
 	usage := store.GetUsage()
 	require.LessOrEqual(t, usage.Available, options.Capacity-usage.Used-valueSize)
-	require.Less(t, 2*stallFactor*store.options.limits.memtableSize, store.getReserveSize())
+	require.Less(t, 2*stallFactor*store.options.limits.memtableSize, store.main.getReserveSize())
 }
 
 func TestFullStoreReclaimsSparseDeletions(t *testing.T) {
@@ -32,7 +32,7 @@ func TestFullStoreReclaimsSparseDeletions(t *testing.T) {
 	store, count := openTestStore(t, options), 0
 	for ; store.GetSpaceLevel() < kv.SpaceReserved; count++ {
 		if store.GetUsage().Available < options.Capacity/7 {
-			require.Zero(t, store.choosePolicy().pauseFactor, "compaction must run at full speed before saves are refused")
+			require.Zero(t, store.choosePolicy(store.main).pauseFactor, "compaction must run at full speed before saves are refused")
 		}
 		kvtest.WaitForSync(store, store.Write([]kv.Mutation{{Key: makeFragmentKey(count), Value: make([]byte, 8<<10)}}))
 	}

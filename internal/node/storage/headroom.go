@@ -23,7 +23,7 @@ const (
 )
 
 func (s *Store) getHeadroom() int64 {
-	return min(s.getCapacity()/headroomDivisor, maxHeadroom)
+	return min(s.main.getCapacity()/headroomDivisor, maxHeadroom)
 }
 
 // isLogFull reports whether the log has only the headroom for recoveries and starts left.
@@ -49,7 +49,7 @@ func (w *segmentWriter) prepareFrame(f *frame, sizeLimit int64) error {
 		return w.zeroFillAfter(f, sizeLimit)
 	}
 	// If the store itself has filled the filesystem, only deletes and their checkpoint can free it.
-	w.segments.directory.releaseReserve()
+	w.segments.main.releaseReserve()
 	w.stall.store.isHeadroomLow.Store(w.allocateBlocks(end+w.headroom/recoveryDivisor) != nil)
 	if !w.isStarted.Load() {
 		return nil
@@ -63,7 +63,7 @@ func (w *segmentWriter) allocateBlocks(end int64) error {
 	start := max(w.allocatedEnd, w.segment.size.Load())
 	if end > start {
 		if err := w.file.Preallocate(start, end-start); resource.IsExhausted(err) && !w.hasBlocksUpTo(end) {
-			return &os.PathError{Op: "extend", Path: w.segments.directory.getSegmentPath(w.segment.id), Err: err}
+			return &os.PathError{Op: "extend", Path: w.segment.getPath(), Err: err}
 		}
 	}
 	w.allocatedEnd = max(w.allocatedEnd, end)
@@ -84,7 +84,7 @@ func (w *segmentWriter) rotateSegment(id segmentID) error {
 		_ = syscall.Ftruncate(int(descriptor), w.segment.size.Load())
 	}
 	w.allocatedEnd = 0
-	if err := w.createSegment(&segment{id: id}); err != nil {
+	if err := w.createSegment(&segment{id: id, device: w.segments.main}); err != nil {
 		return err
 	}
 	_ = w.allocateBlocks(2 * w.headroom)

@@ -20,7 +20,7 @@ func TestLogFindsTheHeadroomOfAnEarlierProcessOnAFullXFS(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 	require.NoError(t, file.Preallocate(0, headroom))
-	writer := &segmentWriter{file: fullXFSFile{file}, segment: new(segment), segments: &segmentSet{directory: &directory{fs: vfs.Default}}}
+	writer := &segmentWriter{file: fullXFSFile{file}, segment: &segment{device: &device{directory: &directory{fs: vfs.Default}}}}
 	require.NoError(t, writer.allocateBlocks(headroom/2))
 	require.ErrorIs(t, writer.allocateBlocks(2*headroom), syscall.ENOSPC)
 }

@@ -4,7 +4,8 @@
 // the log. A checkpoint turns a frozen memtable into one table of the index
 // (Pebble), together with the log address at which replay must start. Fragments
 // stay in segment files, and the index holds their locations. Compaction copies
-// live fragments from sparse segments into pack segments.
+// live fragments from sparse segments into pack segments. With a bulk device, it also moves
+// the large fragments of each closed log segment there.
 //
 // These invariants hold at every crash point:
 //   - A frame is written only after every earlier frame is synced.
@@ -26,7 +27,11 @@ import (
 type Options struct {
 	// FS carries all I/O. The default is the operating system's filesystem.
 	FS vfs.FS
+	// BulkDirectory, if set, is an existing directory on a second device, to which large fragments move.
+	// A store that was once opened with it needs it from then on.
+	BulkDirectory string
 	// Capacity, if positive, is a quota in bytes that GetSpaceLevel applies besides the disk's free space.
+	// With a BulkDirectory, it applies to that device alone.
 	Capacity int64
 	// OnFatal is called once, on any goroutine, when the store cannot continue:
 	// after a failed write or sync, or with an error for IsDamage. It
@@ -47,6 +52,8 @@ type Options struct {
 type limits struct {
 	// minSegmentSize is the size of a small store's segments. They grow with the store.
 	minSegmentSize int64
+	// Fragments from minBulkFragmentSize move to the bulk device.
+	minBulkFragmentSize int
 	// memtableSize and replaySize each trigger a checkpoint, and so bound memory and start-up time.
 	memtableSize      int64
 	replaySize        int64
@@ -64,6 +71,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	minSegmentSize:       4 << 20,
+	minBulkFragmentSize:  17 << 10,
 	memtableSize:         32 << 20,
 	replaySize:           256 << 20,
 	cacheSlotCount:       1 << 18,

@@ -6,9 +6,11 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -30,7 +32,7 @@ type overwriteLoad struct {
 func startOverwriteLoad(store *Store, liveFraction, hotShare float64, fragmentSize int) *overwriteLoad {
 	l := &overwriteLoad{store: store, random: rand.New(rand.NewPCG(1, 2)), hotShare: hotShare}
 	l.fragment = kvtest.NewGenerator(1).GenerateBytes(fragmentSize)
-	l.keyCount = int(liveFraction*float64(store.getCapacity())) / fragmentSize
+	l.keyCount = int(liveFraction*float64(store.GetUsage().Capacity)) / fragmentSize
 	for _, index := range l.random.Perm(l.keyCount) {
 		l.writeFragment(index)
 	}
@@ -97,4 +99,28 @@ func BenchmarkOverwrites(b *testing.B) {
 			})
 		}
 	}
+}
+
+// Virtual time passes only while the compactor is idle, so the speed of the machine has no effect.
+func TestOverwritesAtHighFillAreDelayedAndNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := newTestOptions(interceptWrites(vfs.NewMem(), func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".pack") {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return nil
+		}), defaultLimits)
+		options.Capacity = 16 << 20
+		load := startOverwriteLoad(openTestStore(t, options), 0.75, 0.9, 11<<10)
+		load.overwriteFragments(2 * load.keyCount)
+		require.Zero(t, load.refusedCount)
+	})
+}
+
+func TestOlderSegmentIsCompactedBeforeASparserYoungOne(t *testing.T) {
+	store := openTestStore(t, newTestOptions(vfs.NewMem(), manualLimits))
+	young, old := &segment{creationTime: time.Now().Add(-time.Hour)}, &segment{creationTime: time.Now().Add(-100 * time.Hour)}
+	young.size.Store(100 << 10)
+	old.size.Store(100 << 10)
+	require.Same(t, old, store.chooseVictims(store.main, []segmentUsage{{young, 50 << 10}, {old, 80 << 10}}, lowSpacePolicy)[0])
 }

@@ -2,10 +2,7 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -26,46 +23,45 @@ type move struct {
 	generation uint64
 }
 
-// relocation copies live fragments into packs. The new locations go to the
+// relocation copies the live fragments of a round into packs. The new locations go to the
 // memtable but not to the log: until the next checkpoint, a crash reverts to the sources.
 type relocation struct {
-	store        *Store
-	getPolicy    func() compactionPolicy
-	writer       segmentWriter
-	frame        frame
-	moves        []move // of the records in frame
+	round
+	store     *Store
+	getPolicy policySource
+	// packs has a writer for each device.
+	packs        []*packWriter
 	scannedBytes int
 	workStart    time.Time
 }
 
-// relocateSegments gives each generation its own packs, so that long-lived fragments are not copied again with short-lived ones.
-func (s *Store) relocateSegments(victims []*segment, getPolicy func() compactionPolicy) error {
-	r := &relocation{store: s, getPolicy: getPolicy, writer: segmentWriter{segments: s.segments, salt: s.salt}, workStart: time.Now()}
-	slices.SortStableFunc(victims, func(a, b *segment) int { return cmp.Compare(a.generation, b.generation) })
-	for _, victim := range victims {
-		err := r.selectPack(min(victim.generation+1, maxGeneration))
-		if err == nil {
-			err = r.copySegment(victim)
-		}
-		if err != nil {
-			return errors.Join(err, r.writer.closeSegment())
-		}
+func (s *Store) relocateSegments(planned round, getPolicy policySource) error {
+	r := &relocation{round: planned, store: s, getPolicy: getPolicy, workStart: time.Now()}
+	for _, d := range s.devices {
+		r.packs = append(r.packs, &packWriter{store: s, device: d, writer: segmentWriter{segments: s.segments, salt: s.salt}})
 	}
-	return errors.Join(r.flushFrame(), r.writer.closeSegment())
+	err := r.copyVictims()
+	for _, pack := range r.packs {
+		if err == nil {
+			err = pack.finishPack()
+		}
+		err = errors.Join(err, pack.writer.closeSegment())
+	}
+	return err
 }
 
-// selectPack begins a pack, unless the present one has generation and is not full.
-func (r *relocation) selectPack(generation int) error {
-	s := r.store
-	if pack := r.writer.segment; pack != nil && pack.generation == generation && pack.size.Load() < s.getSegmentSize()/2 {
-		return nil
+func (r *relocation) copyVictims() error {
+	for _, victim := range r.victims {
+		for _, pack := range r.packs {
+			if err := pack.finishIfFull(); err != nil {
+				return err
+			}
+		}
+		if err := r.copySegment(victim); err != nil {
+			return err
+		}
 	}
-	if err := r.flushFrame(); err != nil {
-		return err
-	}
-	s.compactor.lastPack = s.compactor.lastPack.getNext()
-	r.frame = newFrame(s.compactor.lastPack.getStart(), r.frame.data)
-	return r.writer.createSegment(&segment{id: s.compactor.lastPack, generation: generation})
+	return nil
 }
 
 // copySegment finds the live fragments of victim through its own records.
@@ -92,8 +88,11 @@ func (r *relocation) copySegment(victim *segment) error {
 // copyThroughIndex scans the locations of all fragments. A damaged or unreadable fragment stays,
 // and keeps its segment until it is replaced or deleted.
 func (r *relocation) copyThroughIndex(victim *segment) error {
-	if err := r.flushFrame(); err != nil {
-		return err
+	// The scan must not find the fragments that have a copy already.
+	for _, pack := range r.packs {
+		if err := pack.finishPack(); err != nil {
+			return err
+		}
 	}
 	for key, encoded := range kv.ScanRange(r.store, fragmentLowerBound, fragmentUpperBound) {
 		scannedBytes := len(key)
@@ -116,44 +115,35 @@ func (r *relocation) copyIfLive(key, value []byte, source location) {
 		return
 	}
 	if generation, isCurrent := r.store.isCurrentLocation(key, source); isCurrent {
-		r.moves = append(r.moves, move{bytes.Clone(key), source, r.frame.appendRecord(key, value), generation})
-		r.store.space.forecast.recordProgress(0, source.countLiveBytes(key))
+		pack := r.packs[0]
+		if len(value) >= r.minBulkSize {
+			pack = r.packs[1]
+		}
+		pack.appendFragment(move{key: bytes.Clone(key), source: source, generation: generation}, value)
 	}
 }
 
 // countScannedBytes flushes and pauses after each packFrameSize bytes.
 func (r *relocation) countScannedBytes(count int) error {
 	r.scannedBytes += count
-	r.store.space.forecast.recordProgress(int64(count), 0)
+	r.victims[0].device.forecast.recordProgress(int64(count), 0)
 	if r.scannedBytes < packFrameSize {
 		return nil
 	}
-	if err := r.flushFrame(); err != nil {
+	if err := r.flushFrames(); err != nil {
 		return err
 	}
-	err := r.store.sleep(time.Since(r.workStart) * time.Duration(r.getPolicy().pauseFactor))
+	err := r.store.sleep(time.Since(r.workStart) * r.store.getPauseFactor(r.getPolicy))
 	r.scannedBytes, r.workStart = 0, time.Now()
 	return err
 }
 
-// flushFrame syncs the copies, and then makes them the fragments' locations.
-func (r *relocation) flushFrame() error {
-	if r.frame.isEmpty() {
-		return nil
-	}
-	if err := r.writer.commitFrame(&r.frame); err != nil {
-		err = fmt.Errorf("write a pack at %v: %w", r.frame.address, err)
-		if isDeviceError(err) {
-			r.store.fail(err)
-		}
-		return err
-	}
-	for batch := range slices.Chunk(r.moves, installBatchSize) {
-		for len(batch) > 0 {
-			batch = r.store.recheckMoves(r.store.installMoves(batch))
+func (r *relocation) flushFrames() error {
+	for _, pack := range r.packs {
+		if err := pack.flushFrame(); err != nil {
+			return err
 		}
 	}
-	r.frame, r.moves = newFrame(r.frame.getEnd(), r.frame.data), r.moves[:0]
 	return nil
 }
 

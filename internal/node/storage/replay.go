@@ -89,7 +89,7 @@ func (s *Store) reopenTail(tail logTail) (*segmentWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := s.directory.fs.OpenReadWrite(s.directory.getSegmentPath(tail.segment.id), vfs.WriteCategoryUnspecified)
+	file, err := s.directory.fs.OpenReadWrite(tail.segment.getPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

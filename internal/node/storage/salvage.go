@@ -20,8 +20,16 @@ type SegmentFile struct {
 	id   segmentID
 }
 
-// ListSegmentFiles returns the segments of the store at path.
-func ListSegmentFiles(path string) (files []SegmentFile, err error) {
+// ListSegmentFiles returns the segments in paths, which are the result of ListDirectories.
+func ListSegmentFiles(paths ...string) (files []SegmentFile, err error) {
+	for _, path := range paths {
+		listed, listErr := listSegmentFiles(path)
+		files, err = append(files, listed...), errors.Join(err, listErr)
+	}
+	return files, err
+}
+
+func listSegmentFiles(path string) (files []SegmentFile, err error) {
 	path = filepath.Join(path, segmentDirectoryName)
 	entries, err := os.ReadDir(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -46,7 +46,7 @@ func (w *segmentWriter) createSegment(created *segment) error {
 		return err
 	}
 	return w.stall.retryOperation(func() error {
-		file, err := w.segments.directory.createSegmentFile(created.id)
+		file, err := created.device.createSegmentFile(created.id)
 		if err == nil {
 			w.file, w.segment, created.creationTime = file, created, time.Now()
 			w.segments.addSegment(created)
@@ -71,7 +71,7 @@ func (w *segmentWriter) writeAt(data []byte, offset int64) error {
 		return err
 	})
 	if err == nil {
-		w.segments.growSegment(w.segment, offset+int64(len(data)))
+		w.segment.growTo(offset + int64(len(data)))
 	}
 	return err
 }
@@ -85,7 +85,7 @@ func (w *segmentWriter) writeInline(data []byte, offset int64) bool {
 	if end := time.Since(processStart); end-start > maxInlineDuration {
 		w.inlineResumeTime = end + inlineBackoff
 	}
-	w.segments.growSegment(w.segment, offset+int64(len(data)))
+	w.segment.growTo(offset + int64(len(data)))
 	return true
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,9 +25,8 @@ const (
 type segment struct {
 	id           segmentID
 	size         atomic.Int64
+	device       *device
 	creationTime time.Time
-	// generation counts the relocations of its fragments. It is not stored, so a pack of an earlier process has maxGeneration.
-	generation int
 	// hasOpenFailed describes the last attempt to open the file.
 	hasOpenFailed atomic.Bool
 
@@ -35,6 +35,8 @@ type segment struct {
 	file    vfs.File
 	removed bool
 }
+
+func (s *segment) getPath() string { return s.device.getSegmentPath(s.id) }
 
 func (s *segment) closeFile(remove bool) (err error) {
 	s.mutex.Lock()
@@ -48,8 +50,7 @@ func (s *segment) closeFile(remove bool) (err error) {
 
 // segmentSet tracks the segment files and reads from them.
 type segmentSet struct {
-	directory *directory
-	totalSize atomic.Int64
+	main *device
 
 	mutex     sync.RWMutex
 	segments  map[segmentID]*segment
@@ -73,33 +74,41 @@ func (d *directory) createSegmentFile(id segmentID) (vfs.File, error) {
 	return file, nil
 }
 
-func loadSegments(d *directory) (*segmentSet, error) {
-	names, err := d.fs.List(d.getPath(segmentDirectoryName))
-	if err != nil {
-		return nil, err
-	}
-	set := &segmentSet{directory: d, segments: make(map[segmentID]*segment)}
-	for _, name := range names {
-		if id, valid := parseSegmentFileName(name); valid {
-			info, err := d.fs.Stat(d.getSegmentPath(id))
-			if err != nil {
-				return nil, err
+// loadSegments takes the main device first.
+func loadSegments(devices []*device) (*segmentSet, error) {
+	set := &segmentSet{main: devices[0], segments: make(map[segmentID]*segment)}
+	for _, d := range devices {
+		names, err := d.fs.List(d.getPath(segmentDirectoryName))
+		for _, name := range names {
+			if id, valid := parseSegmentFileName(name); valid && err == nil {
+				err = set.loadSegment(&segment{id: id, device: d})
 			}
-			loaded := &segment{id: id, creationTime: info.ModTime()}
-			if id.isPack() {
-				loaded.generation = maxGeneration
-			}
-			set.addSegment(loaded)
-			set.growSegment(loaded, info.Size())
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	return set, nil
 }
 
+func (s *segmentSet) loadSegment(loaded *segment) error {
+	if other := s.getSegment(loaded.id); other != nil {
+		return fmt.Errorf("segment %s is also at %s: %w", loaded.getPath(), other.getPath(), syscall.EEXIST)
+	}
+	info, err := loaded.device.fs.Stat(loaded.getPath())
+	if err != nil {
+		return err
+	}
+	loaded.creationTime = info.ModTime()
+	s.addSegment(loaded)
+	loaded.growTo(info.Size())
+	return nil
+}
+
 // isPristine reports whether nothing was ever written to the log.
 func (s *segmentSet) isPristine() bool {
 	segments := s.listSegments()
-	return len(segments) == 0 || (len(segments) == 1 && segments[0].id == firstLogSegment && s.totalSize.Load() == 0)
+	return len(segments) == 0 || (len(segments) == 1 && segments[0].id == firstLogSegment && s.main.segmentBytes.Load() == 0)
 }
 
 func (s *segmentSet) addSegment(added *segment) {
@@ -108,11 +117,11 @@ func (s *segmentSet) addSegment(added *segment) {
 	s.segments[added.id] = added
 }
 
-// growSegment raises the recorded size. Only the segment's writer calls it.
-func (s *segmentSet) growSegment(target *segment, size int64) {
-	if growth := size - target.size.Load(); growth > 0 {
-		target.size.Store(size)
-		s.totalSize.Add(growth)
+// growTo raises the recorded size. Only the segment's writer calls it.
+func (s *segment) growTo(size int64) {
+	if growth := size - s.size.Load(); growth > 0 {
+		s.size.Store(size)
+		s.device.addSegmentBytes(s.id, growth)
 	}
 }
 
@@ -147,13 +156,13 @@ func (s *segmentSet) findLastID(first segmentID) segmentID {
 // removeSegment needs no directory sync: a segment that reappears is still dead.
 func (s *segmentSet) removeSegment(target *segment) error {
 	_ = target.closeFile(true) // The descriptor was only read.
-	if err := s.directory.fs.Remove(s.directory.getSegmentPath(target.id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := target.device.fs.Remove(target.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.segments, target.id)
-	s.totalSize.Add(-target.size.Load())
+	target.device.addSegmentBytes(target.id, -target.size.Load())
 	return nil
 }
 
@@ -218,7 +227,7 @@ func (s *segmentSet) openSegment(target *segment) error {
 	if target.file != nil {
 		return nil
 	}
-	file, err := s.directory.fs.Open(s.directory.getSegmentPath(target.id))
+	file, err := target.device.fs.Open(target.getPath())
 	target.hasOpenFailed.Store(err != nil)
 	if err == nil {
 		target.file = file

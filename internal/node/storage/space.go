@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"math"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,18 +14,8 @@ import (
 )
 
 const (
-	// The reserve is 1/reserveDivisor of the capacity, within these sizes, and at most 1/minReserveDivisor of it.
-	// Space is low below twice the reserve.
-	reserveDivisor    = 64
-	minReserveDivisor = 16
-	minReserveSize    = 8 << 20
-	maxReserveSize    = 2 << 30
 	// minScaledReserveSize bounds the frequency of a tiny store's checkpoints.
 	minScaledReserveSize = 1 << 20
-	// maxIndexWorkspace is about the largest output of one compaction of the index.
-	maxIndexWorkspace = 256 << 20
-	// minFreeInodeCount is enough for a checkpoint and a round of compaction.
-	minFreeInodeCount = 16
 	// reserveFileSize lets a checkpoint record deletes on a full disk, unless another program takes the space first.
 	reserveFileSize = 2 << 20
 
@@ -47,22 +36,16 @@ const (
 
 var processStart = time.Now()
 
-// spaceSample caches the measurements that need a system call or Pebble's mutex.
+// spaceSample has the measurements that belong to no device.
 type spaceSample struct {
-	time       atomic.Int64 // since processStart
-	totalBytes atomic.Int64
-	// segmentLimit is the filesystem's free space plus the size of the segments, so the store's own writes do not outdate it.
-	segmentLimit atomic.Int64
-	indexSize    atomic.Int64
-	foreignBytes atomic.Int64
+	time atomic.Int64 // of the last sample of the free space, since processStart
 	// memtableBytes bounds the tables of the next checkpoints.
 	memtableBytes atomic.Int64
 	// writtenBytes counts the keys and values since Open. overdraftStart is its value when the metadata budget was last positive.
 	writtenBytes, overdraftStart atomic.Int64
-	forecast                     forecast
 }
 
-// Usage is the disk space of a store, in bytes.
+// Usage is the disk space of a store, in bytes. With a bulk device, all fields but Used describe that device.
 type Usage struct {
 	// Capacity is the size of the filesystem, or Options.Capacity if that is lower.
 	Capacity int64
@@ -76,48 +59,70 @@ type Usage struct {
 
 // GetUsage measures the store's disk space.
 func (s *Store) GetUsage() Usage {
-	s.sampleFreeSpace()
+	s.sampleMainDevice()
+	last := s.getLastDevice()
+	if last != s.main {
+		last.sampleFreeSpace()
+	}
+	return Usage{last.getCapacity(), s.getUsedBytes(), last.getAvailableBytes(), last.getFilesystemFreeBytes()}
+}
+
+func (s *Store) sampleMainDevice() {
+	s.main.sampleFreeSpace()
 	// Pebble's metrics would wait for a stalled write of its manifest.
 	if s.indexStall.getCause() == nil {
 		s.sampleIndexSize()
 	}
-	return s.getSampledUsage()
+}
+
+// getLastDevice returns the device on which large fragments stay.
+func (s *Store) getLastDevice() *device { return s.devices[len(s.devices)-1] }
+
+func (s *Store) getUsedBytes() (byteCount int64) {
+	for _, d := range s.devices {
+		byteCount += d.getUsedBytes()
+	}
+	return byteCount
+}
+
+// HasSpaceFor reports whether byteCount bytes of fragments fit, if they may use the reserve of the device on which they stay.
+func (s *Store) HasSpaceFor(byteCount int64) bool {
+	return s.GetUsage().Available > byteCount && (s.bulk == nil || s.main.getAvailableBytes() > byteCount+s.main.getWorkspaceSize())
 }
 
 // SetForeignBytes sets the size of the files outside the store that count toward Options.Capacity.
-func (s *Store) SetForeignBytes(byteCount int64) { s.space.foreignBytes.Store(byteCount) }
+func (s *Store) SetForeignBytes(byteCount int64) { s.getLastDevice().foreignBytes.Store(byteCount) }
 
-// getRecentUsage is getSampledUsage, after a new sample if that is due.
-func (s *Store) getRecentUsage() Usage {
+// sampleFreeSpaceIfDue is cheap enough to call for each request.
+func (s *Store) sampleFreeSpaceIfDue() {
 	now, sampleTime := int64(time.Since(processStart)), s.space.time.Load()
-	interval := min(spaceSampleInterval*time.Duration(1+s.getFilesystemFreeBytes()/bytesPerSpaceSample), maxSpaceSampleInterval)
+	interval := min(spaceSampleInterval*time.Duration(1+s.main.getFilesystemFreeBytes()/bytesPerSpaceSample), maxSpaceSampleInterval)
 	if now-sampleTime > int64(interval) && s.space.time.CompareAndSwap(sampleTime, now) {
 		s.sampleFreeSpace()
 	}
-	return s.getSampledUsage()
 }
 
-// GetSpaceLevel implements kv.Store. Space is not low while compaction can free enough, because that level refuses saves
-// and shortens the retention.
-func (s *Store) GetSpaceLevel() kv.SpaceLevel {
-	available, reserve := s.getRecentUsage().Available, s.getReserveSize()
-	workspace := s.getWorkspaceSize()
-	switch {
-	case available < reserve/2:
-		return kv.SpaceExhausted
-	case available+s.space.forecast.roundBytes.Load() < workspace:
-		return kv.SpaceReserved
-	case available+s.space.forecast.totalBytes.Load() < workspace+reserve:
-		return kv.SpaceLow
+func (s *Store) sampleFreeSpace() {
+	for _, d := range s.devices {
+		d.sampleFreeSpace()
 	}
-	return kv.SpaceAvailable
+}
+
+// GetSpaceLevel implements kv.Store. A full bulk device refuses only fragments.
+func (s *Store) GetSpaceLevel() kv.SpaceLevel {
+	s.sampleFreeSpaceIfDue()
+	if s.bulk == nil {
+		return s.main.getSpaceLevel()
+	}
+	return max(s.main.getSpaceLevel(), min(s.bulk.getSpaceLevel(), kv.SpaceReserved))
 }
 
 // GetMetadataBudget implements kv.Store. It leaves a quarter of the reserve. Below that, as when
 // another program has filled the filesystem, a few further deletions fit in the log's headroom.
 func (s *Store) GetMetadataBudget() int64 {
+	s.sampleFreeSpaceIfDue()
 	// Each byte is written to the log and to the index.
-	budget, writtenBytes := (s.getRecentUsage().Available-s.getReserveSize()/4)/2, s.space.writtenBytes.Load()
+	budget, writtenBytes := (s.main.getAvailableBytes()-s.main.getReserveSize()/4)/2, s.space.writtenBytes.Load()
 	if budget > 0 {
 		s.space.overdraftStart.Store(writtenBytes)
 	}
@@ -127,70 +132,15 @@ func (s *Store) GetMetadataBudget() int64 {
 	return max(budget, s.getHeadroom()-(writtenBytes-s.space.overdraftStart.Load()))
 }
 
-func (s *Store) getReserveSize() int64 {
-	capacity := s.getCapacity()
-	return min(max(capacity/reserveDivisor, minReserveSize), maxReserveSize, capacity/minReserveDivisor)
-}
-
-// getWorkspaceSize returns the space that fragments must leave. A compaction of the index removes
-// its inputs only at its end, and rewrites a small index as a whole.
-func (s *Store) getWorkspaceSize() int64 {
-	return max(s.getReserveSize(), min(s.space.indexSize.Load(), maxIndexWorkspace))
-}
-
-func (s *Store) getCapacity() int64 {
-	if quota := s.options.Capacity; quota > 0 {
-		return min(s.space.totalBytes.Load(), quota)
-	}
-	return s.space.totalBytes.Load()
-}
-
-func (s *Store) getSampledUsage() Usage {
-	usage := Usage{Capacity: s.getCapacity(), Used: s.segments.totalSize.Load() + s.space.indexSize.Load()}
-	usage.FilesystemFree = s.getFilesystemFreeBytes()
-	usage.Available = usage.FilesystemFree
-	if s.options.Capacity > 0 {
-		usage.Available = min(usage.Available, s.getQuotaFreeBytes())
-	}
-	usage.Available = max(usage.Available-s.space.memtableBytes.Load(), 0)
-	return usage
-}
-
-// getQuotaFreeBytes requires a positive Options.Capacity.
-func (s *Store) getQuotaFreeBytes() int64 {
-	return s.options.Capacity - s.segments.totalSize.Load() - s.space.indexSize.Load() - s.space.foreignBytes.Load()
-}
-
-// getFilesystemFreeBytes ignores Options.Capacity.
-func (s *Store) getFilesystemFreeBytes() int64 {
-	return max(s.space.segmentLimit.Load()-s.segments.totalSize.Load(), 0)
-}
-
-// sampleFreeSpace treats a filesystem that cannot report its size as unlimited, and one without inodes as full.
-func (s *Store) sampleFreeSpace() {
-	segmentBytes := s.segments.totalSize.Load()
-	usage, err := s.directory.fs.GetDiskUsage(s.directory.path)
-	if err != nil || usage.TotalBytes == 0 {
-		usage = vfs.DiskUsage{AvailBytes: unlimitedSize, TotalBytes: unlimitedSize}
-	} else if s.directory.lacksInodes() {
-		usage.AvailBytes = 0
-	}
-	s.space.totalBytes.Store(int64(usage.TotalBytes))
-	// A segment may have grown or gone during the call. The lower size errs toward less space.
-	s.space.segmentLimit.Store(int64(usage.AvailBytes) + min(segmentBytes, s.segments.totalSize.Load()))
-}
-
-// lacksInodes is false for a filesystem that allocates them dynamically, which reports a total of 0.
-func (d *directory) lacksInodes() bool {
-	var status syscall.Statfs_t
-	return d.fs == vfs.Default && syscall.Statfs(d.path, &status) == nil && status.Files > 0 && status.Ffree < minFreeInodeCount
+func (s *Store) getSmallestReserveSize() int64 {
+	return min(s.main.getReserveSize(), s.getLastDevice().getReserveSize())
 }
 
 // sampleIndexSize leaves out the tables that exist only during a compaction of the index, which can double a small one.
 func (s *Store) sampleIndexSize() *pebble.Metrics {
 	metrics := s.index.db.Metrics()
 	transientBytes := metrics.Compact.InProgressBytes + int64(metrics.Table.Local.ObsoleteSize+metrics.Table.Local.ZombieSize)
-	s.space.indexSize.Store(int64(metrics.DiskSpaceUsage()) - transientBytes)
+	s.main.indexSize.Store(int64(metrics.DiskSpaceUsage()) - transientBytes)
 	return metrics
 }
 
@@ -205,14 +155,13 @@ func (s *Store) sampleMemtableSize() {
 
 // fitLimitsToReserve makes a small store checkpoint often enough for each checkpoint to fit, and to free its garbage in time.
 func (s *Store) fitLimitsToReserve() {
-	limits, reserve := &s.options.limits, max(s.getReserveSize(), minScaledReserveSize)
+	limits, reserve := &s.options.limits, max(s.getSmallestReserveSize(), minScaledReserveSize)
 	limits.memtableSize, limits.replaySize = min(limits.memtableSize, reserve/8), min(limits.replaySize, reserve/4)
 }
 
 // getSegmentSize returns the size after which a segment is closed.
 func (s *Store) getSegmentSize() int64 {
-	usage := s.getSampledUsage()
-	return min(max(usage.Used/segmentGrowthDivisor, s.options.limits.minSegmentSize), maxSegmentSize, s.getReserveSize()/segmentsPerReserve)
+	return min(max(s.getUsedBytes()/segmentGrowthDivisor, s.options.limits.minSegmentSize), maxSegmentSize, s.getSmallestReserveSize()/segmentsPerReserve)
 }
 
 // releaseReserve reports whether it removed the reserve file.

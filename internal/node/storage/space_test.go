@@ -21,9 +21,9 @@ func TestIdleStoreReclaimsMetadataRecords(t *testing.T) {
 		// The zero fill after the end of the log holds no records. Its length depends on the time of the last rotation.
 		_, end := store.log.getPendingRange()
 		active := store.segments.getSegment(end.getSegment())
-		return active != nil && store.segments.totalSize.Load()-max(active.size.Load()-end.getOffset(), 0) < count*size*11/10
+		return active != nil && store.main.segmentBytes.Load()-max(active.size.Load()-end.getOffset(), 0) < count*size*11/10
 	}, testTimeout, pollInterval)
-	require.Less(t, store.segments.totalSize.Load(), int64(count*size*13/10), "the zero fill ends with the segment")
+	require.Less(t, store.main.segmentBytes.Load(), int64(count*size*13/10), "the zero fill ends with the segment")
 	require.Equal(t, model, kvtest.LoadModel(t, store))
 }
 

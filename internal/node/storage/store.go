@@ -27,6 +27,10 @@ type Store struct {
 	space     spaceSample
 	failOnce  sync.Once
 
+	// main has directory. bulk may be nil, and otherwise follows main in devices.
+	main, bulk *device
+	devices    []*device
+
 	logStall, indexStall stall
 	// isHeadroomLow describes the last commit of the log.
 	isHeadroomLow atomic.Bool
@@ -87,13 +91,18 @@ func lockStore(path string, options Options) (*Store, error) {
 		cache:     make(entryCache, options.limits.cacheSlotCount),
 		closing:   make(chan struct{}),
 	}
+	s.main = &device{directory: d, quota: options.Capacity, incomingBytes: &s.space.memtableBytes}
+	s.devices = []*device{s.main}
 	s.memtableFrozen.L, s.logStall.store, s.indexStall.store = &s.mutex, s, s
 	return s, nil
 }
 
 // loadState opens the segments and the index, and replays the log.
 func (s *Store) loadState(mode indexMode) (tail logTail, err error) {
-	if s.segments, err = loadSegments(s.directory); err != nil {
+	if err := s.findBulkDevice(); err != nil {
+		return tail, err
+	}
+	if s.segments, err = loadSegments(s.devices); err != nil {
 		return tail, classifyReadError(err)
 	}
 	if s.index, err = openIndex(s.directory, mode, &s.options, &s.indexStall, s.fail); err != nil {
@@ -135,9 +144,13 @@ func (s *Store) recoverState() error {
 		s.filter.Store(newKeyFilter(s.options.limits.minFilterCapacity))
 	}
 	if format.version != formatVersion {
-		if err := s.directory.writeFormat(s.salt); err != nil {
-			return errors.Join(err, writer.closeSegment())
-		}
+		err = s.directory.writeFormat(s.salt)
+	}
+	if err == nil {
+		err = s.prepareBulkDevice()
+	}
+	if err != nil {
+		return errors.Join(err, writer.closeSegment())
 	}
 	s.sampleFreeSpace()
 	s.sampleMemtableSize()

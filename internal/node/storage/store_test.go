@@ -24,12 +24,12 @@ const (
 var (
 	// smallLimits make rotations, checkpoints and compactions frequent.
 	smallLimits = limits{
-		minSegmentSize: 32 << 10, memtableSize: 16 << 10, replaySize: 64 << 10, cacheSlotCount: 64,
+		minSegmentSize: 32 << 10, memtableSize: 16 << 10, replaySize: 64 << 10, cacheSlotCount: 64, minBulkFragmentSize: 2000,
 		lazySyncDelay: time.Millisecond, maintenanceInterval: 10 * time.Millisecond,
 	}
 	// manualLimits leave syncs, checkpoints and compactions to the test.
 	manualLimits = limits{
-		minSegmentSize: 32 << 10, memtableSize: 1 << 30, replaySize: 1 << 30, cacheSlotCount: 64,
+		minSegmentSize: 32 << 10, memtableSize: 1 << 30, replaySize: 1 << 30, cacheSlotCount: 64, minBulkFragmentSize: 2000,
 		lazySyncDelay: time.Hour, maintenanceInterval: time.Hour,
 	}
 )

@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+const (
+	// The reserve is 1/reserveDivisor of the capacity, within these sizes, and at most 1/minReserveDivisor of it.
+	// Space is low below twice the reserve.
+	reserveDivisor    = 64
+	minReserveDivisor = 16
+	minReserveSize    = 8 << 20
+	maxReserveSize    = 2 << 30
+	// maxIndexWorkspace is about the largest output of one compaction of the index.
+	maxIndexWorkspace = 256 << 20
+	// minFreeInodeCount is enough for a checkpoint and a round of compaction.
+	minFreeInodeCount = 16
+)
+
+// device is a directory with segments. It caches the measurements of its space that need a system call or Pebble's mutex.
+type device struct {
+	*directory
+	// quota is Options.Capacity on the store's last device, and otherwise 0.
+	quota int64
+	// logBytes is the part of segmentBytes in log segments.
+	segmentBytes, logBytes atomic.Int64
+	totalBytes             atomic.Int64
+	// segmentLimit is the filesystem's free space plus segmentBytes, so the store's own writes do not outdate it.
+	segmentLimit            atomic.Int64
+	indexSize, foreignBytes atomic.Int64
+	// incomingBytes bounds what earlier writes will yet add: the tables of the memtables, or on the bulk device the main one's log.
+	incomingBytes *atomic.Int64
+	forecast      forecast
+}
+
+// getSpaceLevel is not low while compaction can free enough, because that level refuses saves and shortens the retention.
+func (d *device) getSpaceLevel() kv.SpaceLevel {
+	switch available, reserve, workspace := d.getAvailableBytes(), d.getReserveSize(), d.getWorkspaceSize(); {
+	case available < reserve/2:
+		return kv.SpaceExhausted
+	case available+d.forecast.roundBytes.Load() < workspace:
+		return kv.SpaceReserved
+	case available+d.forecast.totalBytes.Load() < workspace+reserve:
+		return kv.SpaceLow
+	}
+	return kv.SpaceAvailable
+}
+
+func (d *device) getCapacity() int64 {
+	if d.quota > 0 {
+		return min(d.totalBytes.Load(), d.quota)
+	}
+	return d.totalBytes.Load()
+}
+
+func (d *device) getReserveSize() int64 {
+	capacity := d.getCapacity()
+	return min(max(capacity/reserveDivisor, minReserveSize), maxReserveSize, capacity/minReserveDivisor)
+}
+
+// getWorkspaceSize returns the space that fragments must leave. A compaction of the index removes
+// its inputs only at its end, and rewrites a small index as a whole.
+func (d *device) getWorkspaceSize() int64 {
+	return max(d.getReserveSize(), min(d.indexSize.Load(), maxIndexWorkspace))
+}
+
+func (d *device) getUsedBytes() int64 { return d.segmentBytes.Load() + d.indexSize.Load() }
+
+func (d *device) getAvailableBytes() int64 { return max(d.getFreeBytes()-d.incomingBytes.Load(), 0) }
+
+func (d *device) getFreeBytes() int64 { return min(d.getFilesystemFreeBytes(), d.getQuotaFreeBytes()) }
+
+func (d *device) getQuotaFreeBytes() int64 {
+	if d.quota <= 0 {
+		return unlimitedSize
+	}
+	return d.quota - d.getUsedBytes() - d.foreignBytes.Load()
+}
+
+func (d *device) getFilesystemFreeBytes() int64 {
+	return max(d.segmentLimit.Load()-d.segmentBytes.Load(), 0)
+}
+
+// sampleFreeSpace treats a filesystem that cannot report its size as unlimited, and one without inodes as full.
+func (d *device) sampleFreeSpace() {
+	segmentBytes := d.segmentBytes.Load()
+	usage, err := d.fs.GetDiskUsage(d.path)
+	if err != nil || usage.TotalBytes == 0 {
+		usage = vfs.DiskUsage{AvailBytes: unlimitedSize, TotalBytes: unlimitedSize}
+	} else if d.lacksInodes() {
+		usage.AvailBytes = 0
+	}
+	d.totalBytes.Store(int64(usage.TotalBytes))
+	// A segment may have grown or gone during the call. The lower size errs toward less space.
+	d.segmentLimit.Store(int64(usage.AvailBytes) + min(segmentBytes, d.segmentBytes.Load()))
+}
+
+// lacksInodes is false for a filesystem that allocates them dynamically, which reports a total of 0.
+func (d *device) lacksInodes() bool {
+	var status syscall.Statfs_t
+	return d.fs == vfs.Default && syscall.Statfs(d.path, &status) == nil && status.Files > 0 && status.Ffree < minFreeInodeCount
+}
+
+func (d *device) addSegmentBytes(id segmentID, byteCount int64) {
+	d.segmentBytes.Add(byteCount)
+	if !id.isPack() {
+		d.logBytes.Add(byteCount)
+	}
+}

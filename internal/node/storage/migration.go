@@ -1,0 +1,47 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A migration is a round that moves fragments from the main device to the bulk one. journal/two-devices.md has the reasons.
+
+// spillReserveCount is the space beside the main device's workspace, in reserves, below which small fragments move too.
+const spillReserveCount = 3
+
+// getMigrationBudget returns the bytes that the bulk device can take. It keeps the reserve for its own compaction.
+func (s *Store) getMigrationBudget() int64 {
+	return max(s.bulk.getFreeBytes()-s.bulk.getReserveSize(), 0)
+}
+
+// planMigration takes the closed segments of the main device. movableBytes is what this and further migrations can free there.
+func (s *Store) planMigration(closed []segmentUsage) (planned round, movableBytes int64) {
+	var logs, packs []segmentUsage
+	var closedLogBytes int64
+	slices.SortFunc(closed, func(a, b segmentUsage) int { return cmp.Compare(a.id, b.id) })
+	for _, usage := range closed {
+		if movableBytes += usage.size.Load(); usage.id.isPack() {
+			packs = append(packs, usage)
+		} else {
+			logs, closedLogBytes = append(logs, usage), closedLogBytes+usage.size.Load()
+		}
+	}
+	candidates, reserve := logs, s.main.getReserveSize()
+	switch spareBytes := s.main.getAvailableBytes() - s.main.getWorkspaceSize(); {
+	case spareBytes+closedLogBytes < spillReserveCount*reserve && len(packs) > 0:
+		candidates = packs
+	case spareBytes > 0:
+		planned.minBulkSize = s.options.limits.minBulkFragmentSize
+	}
+	budget, remainingSize := s.getMigrationBudget(), s.main.getMaxRoundSize()
+	movableBytes = min(movableBytes, budget)
+	for index, usage := range candidates {
+		budget, remainingSize = budget-usage.liveBytes, remainingSize-usage.size.Load()
+		if budget < 0 || index == maxVictimCount || (remainingSize < 0 && index > 0) {
+			break
+		}
+		planned.victims = append(planned.victims, usage.segment)
+	}
+	return planned, movableBytes
+}
