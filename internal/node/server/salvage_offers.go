@@ -21,6 +21,16 @@ type pendingOffer struct {
 	// err is a failure in the running pass, or else in the last one.
 	err             error
 	allowLossProofs func()
+	// wasLowOnSpace describes the successor's last reply to a poll.
+	wasLowOnSpace bool
+}
+
+// observeSuccessor reports whether the offer should be repeated now. After a refusal for lack of space, it waits
+// until that lack has ended, because each poll would otherwise cause a pass.
+func (o *pendingOffer) observeSuccessor(reply *wire.InspectReply) bool {
+	hasGainedSpace := o.wasLowOnSpace && !reply.LowSpace
+	o.wasLowOnSpace = reply.LowSpace
+	return reply.MissingFragments > 0 && (hasGainedSpace || !errors.Is(o.err, wire.ErrNoSpace))
 }
 
 // findFormerGroup returns nil unless the node is a former member with the slot of owner.
@@ -82,8 +92,7 @@ func (v *salvage) pollSuccessors(ctx context.Context) (isPassDue bool) {
 		if isSilent[successor] || reply.Status != wire.StatusOK || !reply.Voting {
 			return false
 		}
-		// A full successor would cause a pass at each poll.
-		isPassDue = reply.MissingFragments > 0 && !errors.Is(offer.err, wire.ErrNoSpace)
+		isPassDue = offer.observeSuccessor(reply)
 		return reply.MissingFragments == 0
 	})
 	return isPassDue

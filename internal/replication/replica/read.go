@@ -137,5 +137,6 @@ func (r *Replica) Inspect() *wire.InspectReply {
 		StateDigest:      r.header.State.Digest,
 		TentativeBatches: uint64(len(r.tail)),
 		MissingFragments: r.header.MissingFragments,
+		LowSpace:         r.header.MissingFragments > 0 && r.isLowOnSpace(),
 	}
 }

@@ -172,6 +172,8 @@ type InspectReply struct {
 	StateDigest      uint64
 	TentativeBatches uint64
 	MissingFragments uint64
+	// LowSpace means that the member may refuse the fragments that it lacks.
+	LowSpace bool
 }
 
 // Code implements codec.Value.
@@ -182,4 +184,5 @@ func (r *InspectReply) Code(c *codec.Codec) {
 	c.Fixed64(&r.StateDigest)
 	codec.Uint(c, &r.TentativeBatches)
 	codec.Uint(c, &r.MissingFragments)
+	c.Bool(&r.LowSpace)
 }
