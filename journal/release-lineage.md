@@ -19,7 +19,7 @@ Members with another history, as after a restore of old disks, could thus make t
 Only the last was built. A ballot has a random coordinator ID, and its coordinator creates one chain of batches. A history that has a batch of that ballot at or after the node's version
 therefore has the node's batch. `TestPrunedHistoryReleasesOnlyItsOwnLineage` forks within an epoch, and releases three ancestors but not the fork.
 
-A prune writes the entry, so a save does no further work. It costs one key for each change of ballot, for the life of the allocation. A gateway keeps its ballot across saves;
+A prune writes the entry, so a save does no further work. It costs one key for each change of ballot, and the last 16,384 of each epoch remain. A gateway keeps its ballot across saves;
 the worst case is one key for each save, by short-lived clients without a gateway. Each key replaces a larger batch record.
 
 ## Limits

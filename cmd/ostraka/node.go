@@ -21,7 +21,7 @@ func newNodeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`name` of the node, unique in the cluster")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the node's data")
-	flags.StringVar(&config.BulkDirectory, "bulk-dir", "", "existing `directory` on a hard disk for large fragments, if --data-dir is on flash")
+	flags.StringVar(&config.BulkDirectory, "bulk-dir", "", "existing `directory` for large fragments, on a second device")
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` to bind, as HOST:PORT")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` that clients and peers dial (default: --listen)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "", "`name` of what fails together with this node (default: the host name)")

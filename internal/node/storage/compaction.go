@@ -155,7 +155,7 @@ func (s *Store) removeDeadSegments(getPolicy policySource) (remaining []segmentU
 		}
 		usage.device.forecast.recordProgress(-usage.size.Load(), -usage.size.Load())
 		delete(s.compactor.attempted, usage.id)
-		if err := s.sleep(time.Since(start) * s.getPauseFactor(getPolicy)); err != nil {
+		if err := s.pauseAfterWork(start, getPolicy); err != nil {
 			return nil, err
 		}
 	}

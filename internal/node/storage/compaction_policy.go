@@ -40,9 +40,10 @@ var (
 // policySource returns the present policy for a device.
 type policySource func(*device) compactionPolicy
 
-// getPauseFactor follows the most urgent device, because one goroutine serves both.
-func (s *Store) getPauseFactor(getPolicy policySource) time.Duration {
-	return time.Duration(min(getPolicy(s.main).pauseFactor, getPolicy(s.getLastDevice()).pauseFactor))
+// pauseAfterWork follows the most urgent device, because one goroutine serves both.
+func (s *Store) pauseAfterWork(workStart time.Time, getPolicy policySource) error {
+	pauseFactor := min(getPolicy(s.main).pauseFactor, getPolicy(s.getLastDevice()).pauseFactor)
+	return s.sleep(time.Since(workStart) * time.Duration(pauseFactor))
 }
 
 // choosePolicy starts as late as it can, because the space that it keeps available makes each victim denser.

@@ -25,6 +25,10 @@ func (s *Store) startMaintenance() {
 	s.maintenanceTimer = time.NewTimer(s.options.limits.maintenanceInterval)
 	s.isTimerArmed = true
 	s.sampleIndexSize()
+	if s.GetSpaceLevel() != kv.SpaceAvailable {
+		// No write would cause a checkpoint, and space is low until the compactor has found what it can free.
+		wait.SendSignal(s.compactor.wakeup)
+	}
 	s.background.Go(s.runCheckpointer)
 	s.background.Go(s.runCompactor)
 }

@@ -133,7 +133,7 @@ func (r *relocation) countScannedBytes(count int) error {
 	if err := r.flushFrames(); err != nil {
 		return err
 	}
-	err := r.store.sleep(time.Since(r.workStart) * r.store.getPauseFactor(r.getPolicy))
+	err := r.store.pauseAfterWork(r.workStart, r.getPolicy)
 	r.scannedBytes, r.workStart = 0, time.Now()
 	return err
 }

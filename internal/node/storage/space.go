@@ -161,7 +161,8 @@ func (s *Store) fitLimitsToReserve() {
 
 // getSegmentSize returns the size after which a segment is closed.
 func (s *Store) getSegmentSize() int64 {
-	return min(max(s.getUsedBytes()/segmentGrowthDivisor, s.options.limits.minSegmentSize), maxSegmentSize, s.getSmallestReserveSize()/segmentsPerReserve)
+	size := max(s.getUsedBytes()/segmentGrowthDivisor, s.options.limits.minSegmentSize)
+	return min(size, maxSegmentSize, s.getSmallestReserveSize()/segmentsPerReserve)
 }
 
 // releaseReserve reports whether it removed the reserve file.

@@ -1,0 +1,44 @@
+# Compaction on a nearly full node
+
+Status: adopted
+
+## Problem
+
+Overwrites were refused at 75% live data. A node reported low space below two reserves, an eighth of its capacity, whatever compaction could free.
+At 85% that left 2.5% for garbage. From four reserves it compacted without a pause, and so copied segments that were 90% live.
+
+## Measurements
+
+`go test ./internal/node/storage -run '^$' -bench Overwrites -benchtime 1x` overwrites fragments of 11 KiB in a store of 1 GiB, as fast as it admits them, with fsync on.
+In the mixed load, 90% of the writes go to a tenth of the keys. Amplification is all written bytes, with those of the index, over the fragments' bytes.
+Each figure is one run on a loaded machine, over one pass after a pass of warm-up.
+
+| Variant | Live | Load | Amplification | Refusals |
+|---|---|---|---|---|
+| Before | 75% | Mixed | 5.3 | 114 |
+| Before | 85% | Mixed | Stopped unfinished after 450 s | |
+| The rules below, but the sparsest victim first, with packs by generation | 85% | Mixed | 4.7 | 0 |
+| The rules below, with packs by generation | 75% | Mixed | 2.5 | 0 |
+| | 85% | Mixed | 3.14 | 0 |
+| | 85% | Uniform | 4.7 | 0 |
+| **Adopted:** the rules below | 85% | Mixed | 3.17 | 0 |
+
+A uniform load has no lifetimes to exploit. The usual estimate for it, 1/(2(1-u)) with u = 0.85/0.96, is 4.4.
+
+## Rules
+
+- The reserve is 1/64 of the capacity instead of 1/16. It is unchanged up to 128 MiB and from 128 GiB.
+- A victim's priority is its dead bytes times its age, over its live bytes. This alone lowers the amplification from 4.7 to 3.1.
+- Space is low only if compaction cannot free enough from segments that are at most 90% live. A late compaction thus neither refuses a save nor shortens a retention.
+- Meanwhile each write waits up to 100 ms for compaction. Scanned bytes count at once, so the wait does not last for a whole round. Without it, `TestOverwritesAtHighFillAreDelayedAndNotRefused` has refusals.
+- A large node keeps 1/32 of its capacity free, at half speed, because its reserves are only seconds of a burst. This rule was not measured.
+
+The smaller reserve was not measured by itself.
+
+## Rejected
+
+Separate packs for the first, second and further relocations gained 1%, so they were removed. Packs already keep survivors apart from the log's new fragments, and a dense victim fills a pack by itself.
+
+## Limits
+
+The wait blocks the reader of its connection, as the log's backpressure does, and so delays the opens behind it.
