@@ -28,7 +28,7 @@ func (s *Store) Compact() error {
 	if err := s.Checkpoint(); err != nil {
 		return err
 	}
-	return s.compactSegments(func(*device) compactionPolicy { return lowSpacePolicy })
+	return s.compactSegments(func(*device) compactionPolicy { return manualPolicy })
 }
 
 // compactSegments runs rounds until no segment is worth rewriting. Each round ends

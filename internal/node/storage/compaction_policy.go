@@ -32,7 +32,8 @@ var (
 	busyPolicy     = compactionPolicy{maxLiveFraction: 0.35, pauseFactor: 3}
 	quietPolicy    = compactionPolicy{maxLiveFraction: 0.8, pauseFactor: 1, includesActive: true}
 	aheadPolicy    = compactionPolicy{maxLiveFraction: 0.9, pauseFactor: 1}
-	lowSpacePolicy = compactionPolicy{maxLiveFraction: 0.9, includesActive: true}
+	manualPolicy   = compactionPolicy{maxLiveFraction: 0.9, includesActive: true}
+	lowSpacePolicy = compactionPolicy{maxLiveFraction: 0.95, includesActive: true}
 	// fullPolicy copies up to 49 bytes for each that it frees.
 	fullPolicy = compactionPolicy{maxLiveFraction: 0.98, includesActive: true}
 )

@@ -40,12 +40,16 @@ type device struct {
 
 // getSpaceLevel is not low while compaction can free enough, because that level refuses saves and shortens the retention.
 func (d *device) getSpaceLevel() kv.SpaceLevel {
-	switch available, reserve, workspace := d.getAvailableBytes(), d.getReserveSize(), d.getWorkspaceSize(); {
+	// Bytes move between the available space and the forecast, and are added to one before they leave the other.
+	roundBytes, totalBytes := d.forecast.roundBytes.Load(), d.forecast.totalBytes.Load()
+	available := d.getAvailableBytes()
+	roundBytes, totalBytes = max(roundBytes, d.forecast.roundBytes.Load()), max(totalBytes, d.forecast.totalBytes.Load())
+	switch reserve, workspace := d.getReserveSize(), d.getWorkspaceSize(); {
 	case available < reserve/2:
 		return kv.SpaceExhausted
-	case available+d.forecast.roundBytes.Load() < workspace:
+	case available+roundBytes < workspace:
 		return kv.SpaceReserved
-	case available+d.forecast.totalBytes.Load() < workspace+reserve:
+	case available+totalBytes < workspace+reserve:
 		return kv.SpaceLow
 	}
 	return kv.SpaceAvailable

@@ -51,6 +51,8 @@ func (s *Store) isCompactionBehind() bool {
 func (d *device) isCompactionBehind() bool {
 	f, reserve := &d.forecast, d.getReserveSize()
 	spareBytes := d.getAvailableBytes() - d.getWorkspaceSize()
-	return spareBytes+f.roundBytes.Load() < reserve/2 && spareBytes+f.totalBytes.Load() >= reserve &&
-		time.Since(processStart)-time.Duration(f.progressTime.Load()) < progressTimeout
+	roundBytes, forecastBytes := f.roundBytes.Load(), spareBytes+f.totalBytes.Load()
+	// The forecast omits what has died since the round began, so writes do not use up the last of it before the next.
+	isBehind := spareBytes+roundBytes < reserve/2 || (roundBytes > 0 && forecastBytes < reserve+reserve/2)
+	return isBehind && forecastBytes >= reserve && time.Since(processStart)-time.Duration(f.progressTime.Load()) < progressTimeout
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"io/fs"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -104,4 +105,22 @@ func TestReserveFileStaysWithinTheCapacity(t *testing.T) {
 	require.NoError(t, store.Compact())
 	_, err := options.FS.Stat(store.directory.getPath(reserveFileName))
 	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestWritesContinueAfterAFailedCompactionOfTheIndex(t *testing.T) {
+	var hasFailed, isFinished atomic.Bool
+	store := openTestStore(t, newTestOptions(interceptWrites(vfs.NewMem(), func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && isTable(operation.Path) && !hasFailed.Swap(true) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}), smallLimits))
+	store.background.Go(func() {
+		for range 8 * maxLevel0Sublevels {
+			store.Write([]kv.Mutation{{Key: makeColdKey(0), Value: make([]byte, smallLimits.memtableSize)}})
+		}
+		isFinished.Store(true)
+	})
+	require.Eventually(t, isFinished.Load, testTimeout, pollInterval)
+	require.True(t, hasFailed.Load())
 }

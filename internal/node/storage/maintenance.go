@@ -75,8 +75,10 @@ func (s *Store) runCheckpointer() {
 }
 
 // mustWaitForIndex is false without space, because the index's compaction may then need what only a checkpoint can free.
+// It is also false while none runs: after a failure, Pebble skips those keys for a time, and only an ingestion makes it try again.
 func (s *Store) mustWaitForIndex() bool {
-	return s.sampleIndexSize().Levels[0].Sublevels > maxLevel0Sublevels && s.GetSpaceLevel() == kv.SpaceAvailable
+	metrics := s.sampleIndexSize()
+	return metrics.Levels[0].Sublevels > maxLevel0Sublevels && metrics.Compact.NumInProgress > 0 && s.GetSpaceLevel() == kv.SpaceAvailable
 }
 
 // finishInterval returns how far the log grew since previousEnd, and updates that.

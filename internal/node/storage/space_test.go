@@ -48,11 +48,14 @@ func TestCapacityLevelsRecoverAfterDeletes(t *testing.T) {
 	options.Capacity = 4 << 20
 	store := openTestStore(t, options)
 	seenLevels, count := map[kv.SpaceLevel]bool{}, 0
-	for ; !seenLevels[kv.SpaceReserved]; count++ {
+	// A running round counts as free space, so these writes, which ignore the level, could skip one.
+	store.compactor.mutex.Lock()
+	for ; !seenLevels[kv.SpaceReserved] && !seenLevels[kv.SpaceExhausted]; count++ {
 		kvtest.WaitForSync(store, store.Write([]kv.Mutation{{Key: makeFragmentKey(count), Value: make([]byte, 10<<10)}}))
 		seenLevels[store.GetSpaceLevel()] = true
 	}
-	require.Len(t, seenLevels, 3)
+	store.compactor.mutex.Unlock()
+	require.Equal(t, map[kv.SpaceLevel]bool{kv.SpaceAvailable: true, kv.SpaceLow: true, kv.SpaceReserved: true}, seenLevels)
 
 	// Every segment keeps live fragments, so only compaction frees space.
 	for index := 0; index < count; index += 2 {
