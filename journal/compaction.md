@@ -29,7 +29,7 @@ A uniform load has no lifetimes to exploit. The usual estimate for it, 1/(2(1-u)
 
 - The reserve is 1/64 of the capacity instead of 1/16. It is unchanged up to 128 MiB and from 128 GiB.
 - A victim's priority is its dead bytes times its age, over its live bytes. This alone lowers the amplification from 4.7 to 3.1.
-- Space is low only if compaction cannot free enough from segments that are at most 90% live. A late compaction thus neither refuses a save nor shortens a retention.
+- Space is low only if compaction cannot free enough from segments that are at most 95% live. With 90%, a small store used up that garbage, and refused a write in one run of five. A late compaction thus neither refuses a save nor shortens a retention.
 - Meanwhile each write waits up to 100 ms for compaction. Scanned bytes count at once, so the wait does not last for a whole round. Without it, `TestOverwritesAtHighFillAreDelayedAndNotRefused` has refusals.
 - A large node keeps 1/32 of its capacity free, at half speed, because its reserves are only seconds of a burst. This rule was not measured.
 

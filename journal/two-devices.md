@@ -24,6 +24,10 @@ The store's tests cut the power at each write operation, and fail each one, on t
 Ten nodes with a tmpfs of 32 MiB as flash took 1 GiB of files, while all were killed four times, and their flash was filled and they were restarted. Every acknowledged file was intact.
 That run refused most saves for 5 s after each restart, because the compactor waited for its first timer. It now starts at once if space is low.
 
+The test of a full flash found a stall that one device has too. After a failed compaction, Pebble skips those keys for 30 s, and picks a further one only after an ingestion.
+The checkpointer waited for that compaction, and so blocked every write for good. It now waits only while one runs.
+In one of four such runs, a node was down after its restart on the full flash. Its log was not kept, so the cause is unknown.
+
 ## Limits
 
 - Nothing was timed on a real or emulated hard disk, so the limit of 17 KiB is an estimate.

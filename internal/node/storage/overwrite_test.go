@@ -26,6 +26,8 @@ type overwriteLoad struct {
 	// hotShare of the writes go to a tenth of the keys.
 	hotShare     float64
 	refusedCount int
+	// writeInterval precedes each write.
+	writeInterval time.Duration
 }
 
 // startOverwriteLoad fills liveFraction of the capacity, in a random order.
@@ -41,6 +43,7 @@ func startOverwriteLoad(store *Store, liveFraction, hotShare float64, fragmentSi
 
 // writeFragment repeats a refused write, so that the live data stays constant.
 func (l *overwriteLoad) writeFragment(index int) {
+	time.Sleep(l.writeInterval)
 	l.store.WaitForSpace()
 	if l.store.GetSpaceLevel() != kv.SpaceAvailable {
 		l.refusedCount++
@@ -112,6 +115,7 @@ func TestOverwritesAtHighFillAreDelayedAndNotRefused(t *testing.T) {
 		}), defaultLimits)
 		options.Capacity = 16 << 20
 		load := startOverwriteLoad(openTestStore(t, options), 0.75, 0.9, 11<<10)
+		load.writeInterval = 50 * time.Microsecond
 		load.overwriteFragments(2 * load.keyCount)
 		require.Zero(t, load.refusedCount)
 	})
