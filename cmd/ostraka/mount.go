@@ -40,6 +40,7 @@ save fails with ESTALE, and is kept beside the file as NAME.conflict-AUTHOR-TIME
 	flags := command.Flags()
 	flags.BoolVar(&mountsAll, "all", false, "show each allocation that the key may use as a subdirectory")
 	flags.BoolVar(&config.IsReadOnly, "read-only", false, "refuse all changes")
+	flags.StringVar(&config.Snapshot, "at-snapshot", "", "show the snapshot with this `name`, read-only")
 	flags.BoolVar(&config.AllowsOtherUsers, "allow-other", false, "let every user of this machine use the mount, with its key")
 	flags.StringVar(&config.CacheDirectory, cacheDirectoryFlag, "",
 		"`directory` for cached content and for the content of failed saves (default ~/.cache/ostraka/mount)")
@@ -47,7 +48,12 @@ save fails with ESTALE, and is kept beside the file as NAME.conflict-AUTHOR-TIME
 	flags.DurationVar(&config.Timeout, "timeout", mount.DefaultTimeout, "`time` for which a call waits for a quorum before it gets EIO")
 	flags.BoolVar(&shouldDetach, "detach", false, "return once the directory is mounted, and log to "+mountLogName+" in the cache directory")
 
+	command.MarkFlagsMutuallyExclusive("all", "at-snapshot")
+
 	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if flags.Changed("at-snapshot") && config.Snapshot == "" {
+			return newUsageError("--at-snapshot is empty; expected a name")
+		}
 		return parseMountArguments(&config, mountsAll, arguments)
 	}
 	runInForeground := command.RunE

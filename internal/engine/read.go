@@ -26,9 +26,6 @@ func (r *ReadResult) GetAllocation() cluster.AllocationID { return r.allocation 
 
 // Read returns an error only if there is no answer. The caller checks the answer's status.
 func (c Call) Read(ctx context.Context, access api.Access, options coordinator.ReadOptions) (result ReadResult, err error) {
-	if query := &options.Query; c.version != nil && (query.Kind == history.QueryFile || query.Kind == history.QueryList) {
-		query.AtVersion, query.Version = true, *c.version
-	}
 	if err := options.Query.Validate(); err != nil {
 		return ReadResult{}, MakeInvalidError("%v", err)
 	}
@@ -41,6 +38,9 @@ func (c Call) Read(ctx context.Context, access api.Access, options coordinator.R
 
 // ReadAllocation is Read for a resolved ID. It checks no grant.
 func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (ReadResult, error) {
+	if query := &options.Query; c.version != nil && (query.Kind == history.QueryFile || query.Kind == history.QueryList) {
+		query.AtVersion, query.Version = true, *c.version
+	}
 	key := blobcache.Key{Allocation: id, Path: options.Query.Path}
 	var cached blobcache.Blob
 	if options.WithData {

@@ -22,15 +22,20 @@ func (f *fileSystem) lookUpAllocation(ctx context.Context, root *node, name stri
 	if err != nil {
 		return err
 	}
+	f.fillVolumeEntry(v, root, name, out)
+	return nil
+}
+
+// fillVolumeEntry gives the kernel the root of v. It keeps the present child of parent if that shows the same files.
+func (f *fileSystem) fillVolumeEntry(v *volume, parent *node, name string, out *fuse.EntryOut) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	child := root.children[name]
-	if child == nil || child.volume.Allocation != v.Allocation {
-		child = f.addNode(v, root, name, f.makeImplicitDirectory(""))
+	child := parent.children[name]
+	if child == nil || child.volume.Allocation != v.Allocation || child.volume.inodeMask != v.inodeMask {
+		child = f.addNode(v, parent, name, f.makeImplicitDirectory(v.prefix))
 	}
 	f.fillEntry(child, out, true)
 	out.SetEntryTimeout(cacheTimeout)
-	return nil
 }
 
 // listAllocations returns the entries of the directory of all allocations.

@@ -73,6 +73,9 @@ func getUnixType(fileType fs.FileMode) uint32 {
 }
 
 func (n *node) getInode() uint64 {
+	if n.volume == nil && n.parent != nil {
+		return n.entry.fileID ^ n.parent.volume.inodeMask
+	}
 	if n.volume == nil {
 		return fuse.FUSE_ROOT_ID
 	}

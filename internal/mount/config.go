@@ -24,6 +24,8 @@ type Config struct {
 	Allocation string
 	// Prefix is empty, or the stored path of the root directory, which ends with a slash.
 	Prefix string
+	// Snapshot, unless empty, names the snapshot of Allocation to show instead of its current files.
+	Snapshot string
 	// Directory is the mount point.
 	Directory  string
 	IsReadOnly bool

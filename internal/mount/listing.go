@@ -91,13 +91,16 @@ func (l *listing) rewind(directory *node) {
 
 func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listing) (err error) {
 	var page []listedName
-	if directory.volume == nil {
-		page, err = f.listAllocations(ctx)
-		l.isComplete = err == nil
-	} else {
+	switch {
+	case directory.volume != nil:
 		page, err = f.listFiles(ctx, directory, l)
+	case directory.parent != nil:
+		page, err = f.listSnapshots(ctx, directory.parent.volume)
+	default:
+		page, err = f.listAllocations(ctx)
 	}
 	if err == nil {
+		l.isComplete = l.isComplete || directory.volume == nil
 		l.page, l.pageOffset = page, l.pageOffset+uint64(len(l.page))
 	}
 	return err

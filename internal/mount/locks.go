@@ -85,6 +85,9 @@ func (f *fileSystem) endLockUse(v *volume, l *ownedLock) {
 // GetLk reports no process ID, because the holder may be on another machine.
 func (f *fileSystem) GetLk(interrupted <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+		if out.Lk.Typ = syscall.F_UNLCK; n.volume.isSnapshot() {
+			return nil
+		}
 		return f.useLock(n, in, func(l *ownedLock) error {
 			holder, err := l.FindConflict(ctx, convertLockRange(&in.Lk))
 			if out.Lk = (fuse.FileLock{Typ: syscall.F_UNLCK}); holder != nil && !holder.IsExpiredAt(time.Now().UnixNano()) {
@@ -111,6 +114,9 @@ func (f *fileSystem) SetLkw(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Sta
 
 func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait time.Duration) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+		if n.volume.isSnapshot() {
+			return checkSnapshotLock(in)
+		}
 		requested, isByteRange := convertLockRange(&in.Lk), in.LkFlags&fuse.LK_FLOCK == 0
 		isOwned := func(l *ownedLock) bool { return l.key.owner == in.Owner && l.key.isByteRange == isByteRange }
 		if in.Lk.Typ != syscall.F_WRLCK {

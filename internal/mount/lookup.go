@@ -27,6 +27,9 @@ const (
 // which is its one quorum read, and brings a small file's content.
 func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
+		if parent.volume == nil && parent.parent != nil {
+			return f.lookUpSnapshot(ctx, parent, name, out)
+		}
 		if parent.volume == nil {
 			return f.lookUpAllocation(ctx, parent, name, out)
 		}
@@ -54,7 +57,7 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 			}
 		})
 		if err == nil && child == nil {
-			return syscall.ENOENT
+			return f.lookUpSnapshotDirectory(parent, name, out)
 		}
 		return err
 	})
@@ -97,6 +100,9 @@ func checkName(parentPath, name string) error {
 
 // readName reads what is stored under a name of parent, with one quorum read.
 func (f *fileSystem) readName(ctx context.Context, parent *node, name string, withData bool) (entry, error) {
+	if found, isKnown := f.findUnchangingEntry(parent, name); isKnown {
+		return found, nil
+	}
 	v := parent.volume
 	if err := v.pathLock.Acquire(ctx, sharedWeight); err != nil {
 		return entry{}, err

@@ -11,7 +11,7 @@ import (
 // node is one inode of the kernel.
 type node struct {
 	id uint64
-	// volume is nil for the directory of all allocations.
+	// volume is nil for the directory of all allocations, and for a directory of snapshots.
 	volume   *volume
 	fileType fs.FileMode
 	// lock is held during each change of the node, up to the end of its commit.

@@ -35,6 +35,7 @@ var errorNumbers = []struct {
 	{engine.ErrQuotaExceeded, syscall.EDQUOT},
 	{engine.ErrNoSpace, syscall.ENOSPC},
 	{syscall.ENOSPC, syscall.ENOSPC},
+	{engine.ErrReadOnly, syscall.EROFS},
 	{engine.ErrPermission, syscall.EACCES},
 	{engine.ErrConflict, syscall.ESTALE},
 	{engine.ErrVersionPruned, syscall.ESTALE},

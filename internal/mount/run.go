@@ -83,7 +83,7 @@ func makeMountOptions(config *Config) *fuse.MountOptions {
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
-	if config.IsReadOnly {
+	if config.IsReadOnly || config.Snapshot != "" {
 		options.Options = []string{"ro"}
 	}
 	return options

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
@@ -25,13 +26,15 @@ const (
 	exclusiveWeight = math.MaxInt32
 )
 
-// volume is one mounted allocation. Its ID is fixed, because the versions that the mount remembers mean nothing in another.
+// volume is one mounted allocation or snapshot. Its ID is fixed, because the versions that the mount remembers mean nothing in another.
 type volume struct {
 	content.Store
 	prefix string
 	// inodeMask separates the inode numbers of the allocations of one mount.
 	inodeMask     uint64
 	hasWriteGrant atomic.Bool
+	// mayBeReadOnly is set from a refusal by the allocation's setting until a read shows that it has ended.
+	mayBeReadOnly atomic.Bool
 	// pathLock is shared from the computation of a path to the end of its use. The rename of a directory holds it exclusively.
 	pathLock *semaphore.Weighted
 	// fileSystem.mutex guards the fields below.
@@ -40,6 +43,8 @@ type volume struct {
 	// shownIDs maps the ID of a file that has replaced an unpublished one to the ID of that, until its handles are closed.
 	// SQLite refuses to write to a database whose inode number has changed.
 	shownIDs map[uint64]shownID
+	// snapshotDirectory is nil until its first lookup.
+	snapshotDirectory *node
 }
 
 type shownID struct {
@@ -52,16 +57,21 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 	if err != nil {
 		return nil, engine.TranslateError(err)
 	}
-	v := &volume{
-		Store: content.Store{
-			Handle: f.engine.NewHandle(name), Allocation: allocation.ID, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache,
-		},
-		prefix: f.config.Prefix, inodeMask: makeInodeMask(name), locks: map[lockKey]*ownedLock{},
-		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: baseTable{paths: map[string]*pathBases{}},
-		shownIDs: map[uint64]shownID{},
+	v := f.newVolume(f.engine.NewHandle(name), allocation.ID, makeInodeMask(name))
+	if f.config.Snapshot != "" {
+		return f.openSnapshot(ctx, v, f.config.Snapshot)
 	}
 	_ = v.checkWriteGrant(ctx) // It records a success, so that no save waits for a controller.
 	return v, nil
+}
+
+func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, inodeMask uint64) *volume {
+	return &volume{
+		Store:  content.Store{Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache},
+		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{},
+		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: baseTable{paths: map[string]*pathBases{}},
+		shownIDs: map[uint64]shownID{},
+	}
 }
 
 func makeInodeMask(allocationName string) uint64 {
@@ -72,6 +82,16 @@ func makeInodeMask(allocationName string) uint64 {
 func (v *volume) checkWriteGrant(ctx context.Context) error {
 	if v == nil {
 		return syscall.EACCES
+	}
+	if v.mayBeReadOnly.Load() {
+		state, err := v.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		v.mayBeReadOnly.Store(state.Settings.ReadOnly)
+	}
+	if v.isSnapshot() || v.mayBeReadOnly.Load() {
+		return syscall.EROFS
 	}
 	if !v.hasWriteGrant.Load() {
 		err := engine.TranslateError(v.Handle.GetEngine().AuthorizeSelf(ctx, v.Allocation, api.AccessWrite))
@@ -103,6 +123,8 @@ func (f *fileSystem) commitOperation(
 		switch {
 		case err == nil:
 			f.runLocked(func() { apply(&result) })
+		case errors.Is(err, engine.ErrReadOnly):
+			v.mayBeReadOnly.Store(true)
 		case result.Status == history.StatusInvalidPath:
 			err = syscall.ENAMETOOLONG
 		case errors.Is(err, engine.ErrConditionFailed):

@@ -27,7 +27,12 @@ type Store struct {
 
 // ReadQuorum is one read that waits for a quorum.
 func (s *Store) ReadQuorum(ctx context.Context, options coordinator.ReadOptions) (engine.ReadResult, error) {
-	return s.Handle.ReadWithRetries(ctx, s.Allocation, options, s.Timeout)
+	result, err := s.Handle.ReadWithRetries(ctx, s.Allocation, options, s.Timeout)
+	if err == nil && result.Answer.Status != history.StatusNotFound {
+		// A version that cannot be read must not look empty.
+		err = engine.ConvertStatus(result.Answer.Status)
+	}
+	return result, err
 }
 
 // ReadState returns the allocation's settings and usage.
