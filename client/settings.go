@@ -45,7 +45,7 @@ type Summary struct {
 	UploadByteCount int64 `json:"upload_bytes"`
 	// StoredByteCount is the size of all content, with that of earlier versions, before erasure coding. Shared content counts once.
 	// RetainedByteCount is the sum of the sizes of the earlier versions.
-	// Both are -1 for an allocation of an earlier format, until about a minute after its next write.
+	// Both are -1 for an allocation of an earlier format, until about a minute after the upgrade.
 	StoredByteCount   int64    `json:"stored_bytes"`
 	RetainedByteCount int64    `json:"retained_bytes"`
 	Settings          Settings `json:"settings"`

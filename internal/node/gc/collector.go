@@ -159,7 +159,7 @@ func (c *Collector) ObserveReplica(allocation cluster.AllocationID, header *repl
 		c.deletions.Add(allocation, deletionDelay)
 	}
 	state, turn := &header.State, getTurn(allocation.Group, header.Slot)
-	if state.Format != 0 && !state.Deleted && !state.Usage.IsCounted {
+	if state.Head.Version > 0 && !state.Deleted && !state.Usage.IsCounted {
 		c.usageCounts.Add(allocation, time.Duration(1+turn)*usageDelay)
 	}
 	c.observeSpreading(allocation, state, turn)

@@ -13,7 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
-func TestUsageOfAnEarlierFormatIsCountedAfterTheNextWrite(t *testing.T) {
+func newFixtureOfAnEarlierFormat(t *testing.T) *fixture {
 	c := nodetest.NewCluster(t, 1)
 	f := &fixture{Cluster: c, t: t, client: c.NewClient(c.CreateAllocation())}
 	blob := f.client.StageBlob([]byte("earlier"), cluster.AllSlots)
@@ -24,13 +24,22 @@ func TestUsageOfAnEarlierFormatIsCountedAfterTheNextWrite(t *testing.T) {
 		request := &wire.RelayHistory{Allocation: f.client.Allocation, Batches: [][]byte{codec.Encode(batch)}}
 		require.NoError(t, f.client.CallNode(id, request, new(wire.StatusReply)))
 	}
-	c.Clock.Advance(time.Hour)
-	require.EqualValues(t, 1, f.getState().Head.Version)
+	return f
+}
 
+func TestUsageOfAnEarlierFormatIsCountedWithoutAWrite(t *testing.T) {
+	f := newFixtureOfAnEarlierFormat(t)
+	f.Clock.Advance(time.Hour)
+	require.Equal(t, history.Usage{StoredBytes: 7, IsCounted: true}, f.getState().Usage)
+	require.EqualValues(t, 2, f.getState().Head.Version)
+}
+
+func TestUsageOfAnEarlierFormatIncludesAWriteBeforeTheCount(t *testing.T) {
+	f := newFixtureOfAnEarlierFormat(t)
 	f.KillNodes(responsibleNode)
 	f.client.Put("a", "new")
 	require.False(t, f.getState().Usage.IsCounted)
-	c.Clock.Advance(time.Hour)
+	f.Clock.Advance(time.Hour)
 	require.Equal(t, history.Usage{StoredBytes: 10, RetainedBytes: 7, IsCounted: true}, f.getState().Usage)
 	require.EqualValues(t, 3, f.getState().Head.Version)
 }
