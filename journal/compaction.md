@@ -21,7 +21,8 @@ Each figure is one run on a loaded machine, over one pass after a pass of warm-u
 | The rules below, with packs by generation | 75% | Mixed | 2.5 | 0 |
 | | 85% | Mixed | 3.14 | 0 |
 | | 85% | Uniform | 4.7 | 0 |
-| **Adopted:** the rules below | 85% | Mixed | 3.17 | 0 |
+| Without packs by generation | 85% | Mixed | 3.17 | 0 |
+| **Adopted:** the same, with victims of up to 95% live instead of 90% | 85% | Mixed | 3.23 | 0 |
 
 A uniform load has no lifetimes to exploit. The usual estimate for it, 1/(2(1-u)) with u = 0.85/0.96, is 4.4.
 
@@ -34,6 +35,12 @@ A uniform load has no lifetimes to exploit. The usual estimate for it, 1/(2(1-u)
 - A large node keeps 1/32 of its capacity free, at half speed, because its reserves are only seconds of a burst. This rule was not measured.
 
 The smaller reserve was not measured by itself.
+
+## Uploads that do not fit together
+
+Five uploads of 70 MiB to nodes that hold three all failed. Each now reserves its declared size in the members' memory, beside its first stripe, and three succeeded in each of three runs.
+A grant by any 7 members could admit four, since 28 grants fit in 30 places. So an upload releases and repeats its request while any member refuses it for another's sake.
+A reservation for each blob alone was rejected: its 48 MiB on a member are negligible beside a large node's reserve.
 
 ## Rejected
 

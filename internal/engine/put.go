@@ -104,7 +104,7 @@ func (c Call) stageStream(ctx context.Context, id cluster.AllocationID, stream S
 	staged := &transfer.StagedBody{Allocation: id}
 	etag, err := staged.Upload(ctx, transfer.UploadRequest{
 		Stager: c.engine.stager, Deadline: c.deadline,
-		Body: stream.Reader, ComputeMD5: stream.ComputeMD5,
+		Body: stream.Reader, DeclaredSize: stream.Size, ComputeMD5: stream.ComputeMD5,
 	})
 	content := history.Content{Size: staged.Size, ETag: etag, Digest: staged.Digest, Staged: staged.Blobs}
 	body := PreparedBody{staged: []*transfer.StagedBody{staged}, Content: content}

@@ -33,6 +33,8 @@ type UploadRequest struct {
 	Deadline *deadline.Deadline
 	// Body is read until io.EOF. Any other error, including io.ErrUnexpectedEOF, fails the upload.
 	Body io.Reader
+	// DeclaredSize, if positive, is the length of Body.
+	DeclaredSize int64
 	// ComputeMD5 makes the ETag the content's MD5. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
 	ComputeMD5 bool
 	// StripesPerBlob, unless it is 0, replaces staging.MaxBlobStripes.
@@ -46,6 +48,7 @@ type pipeline struct {
 	body     *StagedBody
 	upload   *staging.Upload
 	unhashed chan bodyStripe
+	space    reservation
 
 	stripeBuffers, fragmentBuffers freeList
 }
@@ -67,6 +70,11 @@ func (b *StagedBody) Upload(ctx context.Context, request UploadRequest) (history
 		stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool),
 	}
 	p.upload.Placement = request.Placement
+	p.space = reservation{stager: stager, declaredSize: request.DeclaredSize, maxSize: request.DeclaredSize}
+	if request.Placement != nil {
+		p.space.maxSize = int64(stripesPerBlob) * erasure.StripeSize
+	}
+	defer p.space.releaseSpace()
 	defer p.stripeBuffers.returnToPool()
 	defer p.fragmentBuffers.returnToPool()
 	defer context.AfterFunc(ctx, func() { p.upload.Cancel(ctx.Err()) })()
@@ -102,8 +110,9 @@ func (p *pipeline) readStripes(ctx context.Context, body io.Reader) error {
 		}
 		p.body.Size += int64(length)
 		read := bodyStripe{buffer: buffer, data: (*buffer)[:length], digest: make(chan history.ContentDigest, 1)}
+		var added *staging.Stripe
 		p.upload.AddStripe(length, func(stripe *staging.Stripe, err error) {
-			if err == nil {
+			if added = stripe; err == nil {
 				go p.encodeStripe(stripe, read)
 			}
 			admitted <- err
@@ -112,6 +121,11 @@ func (p *pipeline) readStripes(ctx context.Context, body io.Reader) error {
 			return err
 		}
 		p.unhashed <- read
+		if added.Index == 0 {
+			if err := p.space.moveToBlob(ctx, added, p.body.Size-int64(length)); err != nil {
+				return err
+			}
+		}
 		if isLast {
 			break
 		}

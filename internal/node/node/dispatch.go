@@ -135,6 +135,8 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 		return wire.StatusOK
 	case *wire.CheckStripes:
 		return n.serveCheckStripes(request, responder, a)
+	case *wire.ReserveSpace:
+		return n.serveReserveSpace(request, responder)
 	case *wire.ReportStaging:
 		return n.serveReportStaging(request, responder)
 	case *wire.Recover:

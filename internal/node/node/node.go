@@ -59,6 +59,7 @@ type Node struct {
 	pendingRecoverCount atomic.Int64
 	salvageCount        atomic.Int32
 	stagingReports      stagingReports
+	reservations        reservations
 	deferralBudget      deferralBudget
 }
 

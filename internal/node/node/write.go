@@ -129,6 +129,7 @@ func (n *Node) serveStage(request *wire.Stage, responder Responder, a attempt) w
 		status := entry.replica.Stage(request)
 		if status == wire.StatusOK && !request.Committed {
 			n.collector.ObserveStage(request.Allocation, request.Address.Blob)
+			n.reservations.observeFragment(request.Address.Blob, len(request.Fragment), n.env.Clock.GetElapsed())
 		} else if status == wire.StatusBehind {
 			// A restore needs this member for its quorum, and retries.
 			n.repairer.CatchUp(request.Allocation, 0)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,6 +36,8 @@ type checkpointState struct {
 // checkpointer mirrors the index's own state.
 type checkpointer struct {
 	wakeup chan struct{}
+	// isRequested makes a wake-up cause a checkpoint although the memtable is not full.
+	isRequested atomic.Bool
 	// runMutex serializes checkpoints and guards frozenState and nextFilter.
 	runMutex    sync.Mutex
 	frozenState checkpointState

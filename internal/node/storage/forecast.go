@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -55,4 +57,16 @@ func (d *device) isCompactionBehind() bool {
 	// The forecast omits what has died since the round began, so writes do not use up the last of it before the next.
 	isBehind := spareBytes+roundBytes < reserve/2 || (roundBytes > 0 && forecastBytes < reserve+reserve/2)
 	return isBehind && forecastBytes >= reserve && time.Since(processStart)-time.Duration(f.progressTime.Load()) < progressTimeout
+}
+
+// CanAccept reports whether byteCount bytes of new fragments fit before space is low. It reads only memory.
+// A refusal starts a checkpoint, because only that shows what recent deletions have freed.
+func (s *Store) CanAccept(byteCount int64) bool {
+	d := s.getLastDevice()
+	if byteCount <= d.forecast.totalBytes.Load()+d.getAvailableBytes()-d.getWorkspaceSize()-d.getReserveSize() {
+		return true
+	}
+	s.checkpointer.isRequested.Store(true)
+	wait.SendSignal(s.checkpointer.wakeup)
+	return false
 }

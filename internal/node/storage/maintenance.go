@@ -53,7 +53,7 @@ func (s *Store) runCheckpointer() {
 		case <-s.closing:
 			return
 		case <-s.checkpointer.wakeup:
-			if !s.isMemtableFull() {
+			if !s.checkpointer.isRequested.Swap(false) && !s.isMemtableFull() {
 				continue
 			}
 			s.isQuiet.Store(false)

@@ -36,6 +36,8 @@ const (
 	KindRebuildStripes     Kind = 38
 	KindFetchPageDigest    Kind = 39
 
+	KindReserveSpace Kind = 44
+
 	KindListReplicas Kind = 48
 	KindListStaged   Kind = 49
 
@@ -79,6 +81,8 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindFetchDigest:     describe[FetchDigest, FetchDigestReply]("fetch_digest", ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindRebuildStripes:  describe[RebuildStripes, FetchFragmentsReply]("rebuild_stripes", ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindFetchPageDigest: describe[FetchPageDigest, FetchDigestReply]("fetch_page_digest", ServiceRepair, AccessNode, CategoryUnmeasured),
+
+	KindReserveSpace: describe[ReserveSpace, StatusReply]("reserve_space", ServiceReplica, AccessWrite, CategoryUnmeasured),
 
 	KindListReplicas: describe[ListReplicas, ListReplicasReply]("list_replicas", ServiceHandover, AccessNode, CategoryUnmeasured),
 	KindListStaged:   describe[ListStaged, ListStagedReply]("list_staged", ServiceHandover, AccessNode, CategoryUnmeasured),
