@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -98,11 +99,6 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 		return err
 	}
 	defer n.releaseLock()
-	// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
-	if e := n.edit; change.beginsSave && e != nil && !e.isAppend && e.saver.userID != h.opener.userID {
-		f.runLocked(n.detachFromParent)
-		return errOutdatedNode
-	}
 	var err error
 	f.runLocked(func() {
 		switch {
@@ -112,6 +108,10 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 			err, h.hasLostAppends = syscall.EIO, false
 		case n.edit == nil:
 			f.beginEdit(n, h.opener)
+		case change.beginsSave && !n.edit.isAppend && n.hasOtherWriter(h.opener.userID):
+			// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
+			n.detachFromParent()
+			err = errOutdatedNode
 		}
 	})
 	if err != nil {
@@ -125,6 +125,8 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 	e.size, e.modTime, e.saver, e.hasFailed, h.hasWritten = e.draft.GetSize(), time.Now(), h.opener, false, true
 	if change.writer != nil {
 		e.writers[change.writer.id] = true
+	} else if h.isClosed {
+		n.volume.lateSaves[h] = e.modTime.Add(mappingReleaseTimeout)
 	}
 	if h.unreadBase != (stamp{}) && h.unreadBase != n.entry.stamp && !change.isAppend && n.isContentReplaced() {
 		h.base, h.unreadBase, e.isOutdated = h.unreadBase, stamp{}, true
@@ -138,6 +140,11 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 		e.appendTimer = time.AfterFunc(appendDelay, func() { f.publishAppends(n, e) })
 	}
 	return err
+}
+
+// hasOtherWriter reports whether a user other than userID has n open for writing. The caller holds the mutex.
+func (n *node) hasOtherWriter(userID uint32) bool {
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWritable && h.opener.userID != userID })
 }
 
 // isContentReplaced reports whether the edit of n keeps no byte of the stored version. The caller holds both locks.

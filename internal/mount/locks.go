@@ -178,7 +178,8 @@ func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history
 	if len(locks) == 0 {
 		return nil
 	}
-	return runInBackground(ctx, func() (err error) {
+	return runInBackground(ctx, func() error {
+		err := f.waitForLateSaves(f.lifetime, n)
 		for _, l := range locks {
 			if _, isHeld := l.GetCondition(); isHeld {
 				saveErr := f.saveFile(f.lifetime, n, nil, nil)

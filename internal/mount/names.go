@@ -170,6 +170,9 @@ func (f *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return err
 		}
 		defer f.Forget(n.id, 1)
+		if err := f.waitForLateSaves(ctx, n); err != nil {
+			return err
+		}
 		if err := n.acquireLock(ctx); err != nil {
 			return err
 		}
@@ -240,6 +243,9 @@ func (f *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, n
 			return err
 		}
 		defer f.Forget(n.id, 1)
+		if err := f.waitForLateSaves(ctx, n); err != nil {
+			return err
+		}
 		var hasFile bool
 		if f.runLocked(func() { hasFile = n.hasUnpublishedFile() }); hasFile {
 			return syscall.ENOTEMPTY

@@ -33,6 +33,8 @@ type fileHandle struct {
 	unreadBase stamp
 	hasWritten bool
 	flockType  uint32
+	// isClosed means that some descriptor was closed. Another one, or a mapping, may remain.
+	isClosed bool
 	// hasLostAppends means that bytes which the handle has appended were dropped. Its next write fails, or the file would have a gap.
 	hasLostAppends bool
 	// isFenced means that the opener has lost a lock while the handle was open.
@@ -213,6 +215,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 // releaseHandle saves what no close has saved, once the file has no writable handle.
 func (f *fileSystem) releaseHandle(n *node, id uint64) {
 	h := f.getHandle(id)
+	defer f.runLocked(func() { delete(n.volume.lateSaves, h) })
 	if err := f.releaseLocks(f.lifetime, n, wholeFile, func(l *ownedLock) bool { return l.handle == h }); err != nil {
 		f.config.Logger.Warn("release of a lock failed", "path", f.describeNode(n), "error", err)
 	}

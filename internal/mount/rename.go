@@ -5,7 +5,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -239,9 +238,7 @@ func (r *rename) applyFileRename(result *history.Result) {
 	source.entry.attributes = r.findInheritedAttributes().applyTo(source.entry.attributes)
 	if r.target != nil {
 		// Another user's writes to the replaced file become a conflict copy.
-		r.target.isUnlinked = !slices.ContainsFunc(r.target.handles, func(h *fileHandle) bool {
-			return h.isWritable && h.opener.userID != r.sender.userID
-		})
+		r.target.isUnlinked = !r.target.hasOtherWriter(r.sender.userID)
 	}
 	r.moveSource(result)
 	source.creation = nil

@@ -41,6 +41,7 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 		var saveErr error
 		if h := f.getHandle(in.Fh); h.isWritable {
 			saveErr = f.saveFile(ctx, n, h, new(f.threads.findProcess(&in.InHeader)))
+			f.recordClose(h)
 		}
 		isOwned := func(l *ownedLock) bool { return l.key.isByteRange && l.key.owner == in.LockOwner }
 		return cmp.Or(saveErr, f.releaseLocks(ctx, n, wholeFile, isOwned))

@@ -61,7 +61,7 @@ func (f *fileSystem) removeUnsavedContent(e *edit) {
 	}
 }
 
-// finishEdits runs when the mount stops. It publishes nothing, because an open file may be incomplete.
+// finishEdits runs when the mount stops. It publishes no open file, because that may be incomplete.
 // Saves in progress get closeTimeout, after which cancelSaves ends them.
 func (f *fileSystem) finishEdits(cancelSaves context.CancelFunc) error {
 	defer time.AfterFunc(closeTimeout, cancelSaves).Stop()
@@ -75,6 +75,7 @@ func (f *fileSystem) finishEdits(cancelSaves context.CancelFunc) error {
 	})
 	unsavedCount := 0
 	for _, n := range edited {
+		f.finishEdit(n)
 		// The lock is kept, so that no later write is accepted.
 		if n.acquireLock(context.Background()) == nil && n.edit != nil {
 			unsavedCount++

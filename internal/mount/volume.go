@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
@@ -40,6 +41,8 @@ type volume struct {
 	// fileSystem.mutex guards the fields below.
 	bases baseTable
 	locks map[lockKey]*ownedLock
+	// lateSaves has each closed handle whose release may save a file, with the time until which that release is expected.
+	lateSaves map[*fileHandle]time.Time
 	// shownIDs maps the ID of a file that has replaced an unpublished one to the ID of that, until its handles are closed.
 	// SQLite refuses to write to a database whose inode number has changed.
 	shownIDs map[uint64]shownID
@@ -70,7 +73,7 @@ func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, i
 		Store:  content.Store{Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache},
 		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{},
 		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: baseTable{paths: map[string]*pathBases{}},
-		shownIDs: map[uint64]shownID{},
+		shownIDs: map[uint64]shownID{}, lateSaves: map[*fileHandle]time.Time{},
 	}
 }
 

@@ -24,7 +24,7 @@ func TestOverlaps(t *testing.T) {
 		"LastWriterKeepsLock": testLastWriterKeepsLock, "RenameDuringEdit": testRenameDuringEdit,
 		"OpenAfterFailedClose": testOpenAfterFailedClose, "AppendedRecordsStayWhole": testAppendedRecordsStayWhole,
 		"RemovalAfterRefusal": testRemovalAfterRefusal, "DirectoryRenameDuringSave": testDirectoryRenameDuringSave,
-		"CloseAfterFailedUnlock": testCloseAfterFailedUnlock,
+		"CloseAfterFailedUnlock": testCloseAfterFailedUnlock, "UnlockFollowsRelease": testUnlockFollowsRelease,
 	})
 }
 
@@ -165,6 +165,28 @@ func testCloseAfterFailedUnlock(t *testing.T, f *fixture) {
 	f.Cluster.MustRun("allocation", "set", f.GetName(), "--quota", "100000")
 	require.ErrorIs(t, ours.Close(), syscall.EIO)
 	f.RequireFile("file", []byte("old"))
+}
+
+// testUnlockFollowsRelease ends a mapping of one file under a lock on another. The kernel does not wait for that save.
+func testUnlockFollowsRelease(t *testing.T, f *fixture) {
+	f.PutFile("data", make([]byte, 1<<20))
+	f.first.requireScript("touch lock unlinked; mkdir directory")
+	lock := f.first.openFile("lock", os.O_RDONLY)
+	require.NoError(t, lockFile(lock, unix.LOCK_EX))
+	for name, unlock := range map[string]func(string) error{
+		"lock": func(string) error { return lockFile(lock, unix.LOCK_UN) }, "unlinked": syscall.Unlink, "directory": syscall.Rmdir,
+	} {
+		// A child between its fork and its exec would delay the release.
+		syscall.ForkLock.RLock()
+		file, content := f.first.openFile("data", os.O_RDWR), makeText(name, 1<<20)
+		mapping, mapErr := unix.Mmap(int(file.Fd()), 0, len(content), unix.PROT_WRITE, unix.MAP_SHARED)
+		closeErr := file.Close()
+		copy(mapping, content)
+		err := cmp.Or(mapErr, closeErr, unix.Munmap(mapping), unlock(f.first.getPath(name)))
+		syscall.ForkLock.RUnlock()
+		require.NoError(t, err)
+		f.RequireFile("data", []byte(content))
+	}
 }
 
 func testRenameDuringEdit(t *testing.T, f *fixture) {

@@ -1,0 +1,52 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
+)
+
+// Requests are handled concurrently, so a release may begin after a later request. These bound the wait for one.
+const (
+	// closeReleaseTimeout is short, because no release follows the close in a shell's redirection.
+	closeReleaseTimeout   = 5 * time.Millisecond
+	mappingReleaseTimeout = time.Second
+)
+
+// recordClose notes a close of h that has left its edit to the release, for which the kernel does not wait.
+func (f *fileSystem) recordClose(h *fileHandle) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if h.isClosed = true; h.node.edit != nil {
+		h.node.volume.lateSaves[h] = time.Now().Add(closeReleaseTimeout)
+	}
+}
+
+// waitForLateSaves precedes the end of a lock or a lock file, whose next holder must see what was closed before.
+func (f *fileSystem) waitForLateSaves(ctx context.Context, unlocked *node) error {
+	var closed map[*fileHandle]time.Time
+	f.runLocked(func() { closed = maps.Clone(unlocked.volume.lateSaves) })
+	for h, deadline := range closed {
+		if h.node == unlocked {
+			continue
+		}
+		var isOpen, isAbandoned bool
+		for isWaiting := true; isWaiting; isWaiting = isOpen && time.Now().Before(deadline) && wait.Sleep(ctx, time.Millisecond) {
+			f.runLocked(func() {
+				isOpen, isAbandoned = h.node.edit != nil && slices.Contains(h.node.handles, h), h.node.isEditAbandoned()
+			})
+		}
+		if !isAbandoned {
+			continue
+		}
+		if err := runInBackground(ctx, func() error { f.finishEdit(h.node); return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
