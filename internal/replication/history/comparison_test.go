@@ -23,11 +23,11 @@ type comparedVersion struct {
 
 // TestMachineMatchesModel extends, commits and undoes a tail at random, as a member does.
 func TestMachineMatchesModel(t *testing.T) {
-	for seed := range uint64(14) {
+	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newTestReplica(t)
 			g := newGenerator(seed, r)
-			if seed >= 8 {
+			if g.usesMounts = seed >= 14; seed >= 8 && seed < 17 {
 				g.snapshotVersions = []uint64{0}
 			}
 			// chain[0] is committed.
@@ -155,6 +155,10 @@ func collectIDs(blobs []Blob) (ids []cluster.UniqueID) {
 func requireNoLeakedKeys(t *testing.T, r *testReplica) {
 	for _, upload := range r.runQuery(Query{Kind: QueryUploads}).Uploads {
 		r.commitChanges(Change{Kind: ChangeAbortUpload, Path: upload.Path, Upload: upload.ID})
+	}
+	for _, held := range r.runQuery(Query{Kind: QueryLocks, LastFileID: math.MaxUint64}).Locks {
+		held.Ranges = nil
+		r.commitChanges(Change{Kind: ChangeSetLock, Path: held.Path, Lock: &held})
 	}
 	for _, snapshot := range r.listSnapshotNames() {
 		r.commitChanges(makeSnapshotDeletion(snapshot))

@@ -13,6 +13,8 @@ type generator struct {
 	sent []Operation
 	// snapshotVersions is nil unless the generator uses snapshots. It has each version for which one was requested.
 	snapshotVersions []uint64
+	// usesMounts adds range writes, locks and conditions on leases.
+	usesMounts bool
 }
 
 func newGenerator(seed uint64, replica *testReplica) *generator {
@@ -70,6 +72,9 @@ func (g *generator) generateChange(state *State) Change {
 	if g.snapshotVersions != nil {
 		g.addSnapshotUse(&change, state)
 	}
+	if g.usesMounts {
+		g.addMountUse(&change)
+	}
 	if changeKinds[change.Kind].isPrefix {
 		change.Path, change.Source = g.generatePrefix(), g.generatePrefix()
 	}
@@ -92,6 +97,9 @@ func (g *generator) generateOperation(state *State) Operation {
 	if g.drawOneIn(6) {
 		kind := ConditionKind(1 + g.random.IntN(int(ConditionAllocationVersion)))
 		operation.Conditions = []Condition{{Kind: kind, Path: g.generatePath(), Version: g.generateVersion(state), ETag: makeETag("A")}}
+	}
+	if g.usesMounts && g.drawOneIn(6) {
+		operation.Conditions = []Condition{{Kind: ConditionLease, FileID: 1, Lease: 1 + g.random.Uint64N(3), Version: g.random.Uint64N(3)}}
 	}
 	g.sent = append(g.sent, operation)
 	return operation

@@ -30,6 +30,8 @@ type model struct {
 	checkedPaths []string
 	// snapshots has the deleted ones too.
 	snapshots []modelSnapshot
+	// locks is in the order of the last requests, and is never modified.
+	locks []modelLock
 
 	settings                                  Settings
 	horizon, prunedVersion, lastChangeVersion uint64
@@ -64,7 +66,9 @@ func (m *model) collectReferences() map[cluster.UniqueID]bool {
 	references := map[cluster.UniqueID]bool{}
 	addFile := func(file File, isCurrent bool) {
 		for _, extent := range file.Extents {
-			references[extent.Blob.ID] = isCurrent
+			if !extent.IsHole() {
+				references[extent.Blob.ID] = isCurrent
+			}
 		}
 	}
 	for _, files := range m.listReadableVersions() {
@@ -118,6 +122,7 @@ func (m *model) applyOperation() Status {
 	for _, condition := range m.operation.Conditions {
 		file, found := m.files[condition.Path]
 		if !map[ConditionKind]bool{
+			ConditionLease:             m.hasLease(condition),
 			ConditionAbsent:            !found,
 			ConditionPresent:           found,
 			ConditionVersion:           found && file.Version == condition.Version && file.Version < m.getBatchVersion(),
@@ -220,6 +225,10 @@ func (m *model) applyChange(change Change) Status {
 		return StatusBlobAborted
 	case ChangeCopy, ChangeCopyVersion:
 		return m.copyFile(change)
+	case ChangeWriteRanges:
+		return m.writeRanges(change)
+	case ChangeSetLock:
+		return m.setLock(change.Lock)
 	case ChangeCreateSnapshot, ChangeDeleteSnapshot:
 		return m.changeSnapshot(change)
 	case ChangeDelete, ChangeDeletePrefix:
