@@ -27,10 +27,11 @@ type handler struct {
 	// domains and readOnlyClients are those of Config.
 	domains, readOnlyClients []string
 	// ownHosts are the configured host names that include no bucket.
-	ownHosts []string
-	logger   *slog.Logger
-	failures *failureLog
-	metrics  *metrics
+	ownHosts  []string
+	logger    *slog.Logger
+	failures  *failureLog
+	metrics   *metrics
+	admission *admission
 	// requestLimiter and deletionLimiter are keyed by bucket name.
 	requestLimiter, deletionLimiter *limiter.Limiter[string]
 }
@@ -39,6 +40,7 @@ func newHandler(e *engine.Engine, config *Config, measured *metrics) *handler {
 	return &handler{
 		control: e.GetControl(), engine: e, store: (*client.Client)(e), readOnlyClients: config.ReadOnlyClients,
 		domains: config.Domains, ownHosts: listOwnHosts(config), logger: config.Logger, failures: newFailureLog(config.Logger), metrics: measured,
+		admission:       measured.admission,
 		requestLimiter:  limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
 		deletionLimiter: limiter.NewLimiter[string](maxConcurrentDeletions),
 	}

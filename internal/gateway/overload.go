@@ -2,7 +2,7 @@ package gateway
 
 import "net/http"
 
-// DefaultMaxRequests is far above the concurrency that saturates a gateway, and keeps its queueing delay well below the 4 s timeout.
+// DefaultMaxRequests bounds the memory of the admitted requests, including the slow ones that have outlasted admissionLease.
 const DefaultMaxRequests = 4096
 
 const (
@@ -17,7 +17,7 @@ var errSlowDown = &apiError{
 	http.StatusServiceUnavailable, "SlowDown", "too many requests are in progress for this bucket; repeat the request after a delay",
 }
 
-// serveWithinLimit refuses an authorized request, before its body is read, if its bucket has used its share of the gateway.
+// serveWithinLimit refuses an authorized request, before its body is read, if it waits too long or its bucket has used its share.
 func (h *handler) serveWithinLimit(r *request, route *route) error {
 	bucket, cost := r.bucket, 1+min(max(r.ContentLength, 0), maxBufferedBytes)/bytesPerRequest
 	if r.ContentLength < 0 {
@@ -27,6 +27,10 @@ func (h *handler) serveWithinLimit(r *request, route *route) error {
 		// No grant on the bucket was checked, so the key gets a share of its own. No bucket's name has a slash.
 		bucket = "/" + r.accessKey.ID
 	}
+	if err := h.admission.admitRequest(r, bucket); err != nil {
+		return err
+	}
+	defer h.admission.Release(&r.ticket)
 	if !h.requestLimiter.TryAcquire(bucket, cost) {
 		return errSlowDown
 	}

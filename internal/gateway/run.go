@@ -71,6 +71,7 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	server := http1.Config{
 		Handler: s3Handler.serveHTTP, MaxConnections: maxConnections, StallTimeout: stallTimeout, IdleTimeout: idleTimeout,
 		ShutdownDelay: config.ShutdownDelay, ShutdownTimeout: 2 * stallTimeout, Logger: config.Logger,
+		DelayAccept:       s3Handler.admission.delayConnection,
 		AddRefusalHeaders: func(response *http1.Response) { addCommonHeaders(response) },
 	}
 	defer s3Handler.failures.flushOmittedIDs()
@@ -108,7 +109,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	if err != nil {
 		return err
 	}
-	measured := new(metrics)
+	measured := &metrics{admission: newAdmission()}
 	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
 		measured.certificate, err = security.LoadHTTPSCertificate(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)
 		if err != nil {

@@ -47,6 +47,8 @@ func TestEarlierReleaseIsRefusedAndShownInTheStatus(t *testing.T) {
 	join := api.JoinRequest{Secret: c.secrets.JoinToken.Secret, Role: security.RoleNode, Name: "old", PublicKey: make([]byte, 32)}
 	wrongJoin := api.JoinRequest{Secret: "wrong", Role: security.RoleNode, Name: "without-token"}
 	peerAddress := c.configs[0].Peers["controller-0"]
+	// A controller records the refusal only of a key that it has applied.
+	c.connectKey(c.secrets.AdminKey, c.addresses[0])
 	for _, refusal := range []*api.Error{
 		callAsEarlierRelease(t, admin, http.MethodPost, "https://"+c.addresses[0]+api.PathPrefix+api.GetMapEndpoint.Path, api.Empty{}),
 		callAsEarlierRelease(t, stranger, http.MethodPost, "https://"+c.addresses[0]+api.PathPrefix+api.GetMapEndpoint.Path, api.Empty{}),
