@@ -81,7 +81,7 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 		sendReply(wire.Attempt{Err: wire.ErrOverloaded})
 		return
 	}
-	r.submitToCoordinator(target, submission, func(ended wire.Attempt) {
+	r.submitInTurn(allocation, submission, int(cost), func(ended wire.Attempt) {
 		r.backlog.Release(allocation, cost)
 		if errors.Is(ended.Err, wire.ErrPermission) {
 			ended.Err = errHomeDenied

@@ -54,14 +54,15 @@ type Router struct {
 	coordinators coordinatorTable
 	peers        sync.Map // wire.Home to *peer
 	delay        delayMeter
-	// backlog limits the writes that other processes have forwarded to this one.
-	backlog *limiter.Limiter[cluster.AllocationID]
+	// backlog limits the writes that other processes have forwarded to this one, and admission orders them.
+	backlog   *limiter.Limiter[cluster.AllocationID]
+	admission *limiter.Admission[cluster.AllocationID]
 }
 
 // New returns a router, which needs no cleanup.
 func New(config Config) *Router {
 	r := &Router{config: config, env: config.Environment, backlog: limiter.NewLimiter[cluster.AllocationID](maxBacklogBytes)}
-	r.delay.clock = r.env.Clock
+	r.delay.clock, r.admission = r.env.Clock, newAdmission(r.env.Clock)
 	options := coordinator.Options{Home: config.Self, YieldsToHolder: true}
 	if r.isGoClient() {
 		// Others may have written meanwhile. A copy under the lost ballot would fix a known version that is
