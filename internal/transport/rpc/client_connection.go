@@ -60,6 +60,8 @@ type clientConnection struct {
 	monitored bool
 	draining  bool // no request is added, and the last reply closes the connection
 	closed    bool
+	// hasTrialDial is set while replaceIfDropped runs.
+	hasTrialDial bool
 }
 
 func newClientConnection(p *peer, class wire.TrafficClass) *clientConnection {

@@ -100,24 +100,23 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 		// The server may be delaying its replies on purpose, but it answers a ping at once.
 		c.sendPingLocked()
 	}
+	// On a saturated link, silence says nothing about a connection. Nor does it in the other classes, whose servers pause their input.
+	mayBeDropped := c.class == wire.ClassForeground && !isDialing && c.peer.pool.getSilenceLimit(now) == minSilence
 	if c.health.silence >= c.callTimeout/2 {
-		// On a saturated link, the silence of one connection says nothing about the others.
-		affectsOthers := c.class == wire.ClassForeground && !isDialing && c.peer.pool.getSilenceLimit(now) == minSilence
-		go c.failAfterSilence(affectsOthers)
+		go c.failAfterSilence(mayBeDropped)
 		return false
+	}
+	if mayBeDropped && !c.hasTrialDial && c.health.silence >= c.callTimeout/trialDivisor {
+		c.hasTrialDial = true
+		go c.replaceIfDropped()
 	}
 	return true
 }
 
-// failAfterSilence fails the connection. If affectsOthers is set, it also closes the peer's idle and stalled ones:
-// whatever has dropped this one has probably dropped those, and each would need its own, longer timeout.
 func (c *clientConnection) failAfterSilence(affectsOthers bool) {
 	cause := fmt.Errorf("%w: nothing received for %v", ErrTimeout, c.callTimeout/2)
-	for _, other := range c.peer.listConnections() {
-		if affectsOthers && other.class != wire.ClassForeground && (other.health.isStalled.Load() || countPendingCalls(other) == 0) {
-			c.peer.detachConnection(other, nil)
-			other.close(c.peer.wrapError(cause))
-		}
+	if affectsOthers {
+		c.peer.closeUnusedConnections(cause)
 	}
 	c.fail(cause)
 }

@@ -61,10 +61,18 @@ func TestSilentForegroundConnectionClosesIdleOnes(t *testing.T) {
 	require.NoError(t, receiveValue(t, f.startCallInClass(wire.ClassBulk)))
 }
 
-func TestKnownBugSilentConnectionIsNotRedialedBeforeItsTimeout(t *testing.T) {
+func TestSilentConnectionIsReplacedBeforeItsTimeout(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, serveEcho)
 	f.openDroppingConnection(wire.ClassForeground)
-	require.ErrorIs(t, f.callServer(nil), ErrTimeout, "if the call ends sooner, the bug is fixed")
-	t.Skip("known bug: calls wait for 5 s on a connection that drops packets, and then fail, although a new connection would work")
+	require.ErrorContains(t, f.callServer(nil), "a new one works")
+	require.NoError(t, f.callServer(nil), "the peer must not count as down")
+}
+
+func TestKnownBugSilentBulkConnectionIsNotRedialedBeforeItsTimeout(t *testing.T) {
+	t.Parallel()
+	f := startConfiguredFixture(t, serveEcho, ServerConfig{}, PoolConfig[string]{CallTimeout: defaultCallTimeout / backgroundTimeoutFactor})
+	f.openDroppingConnection(wire.ClassBulk)
+	require.ErrorContains(t, receiveValue(t, f.startCallInClass(wire.ClassBulk)), "nothing received", "the bug no longer shows")
+	t.Skip("known bug: a transfer waits for 15 s on a bulk connection that drops packets, although a new connection would work")
 }
