@@ -56,8 +56,8 @@ func newRequestLoad(b *testing.B) *requestLoad {
 	process := c.Nodes[1].Process
 	config := repair.Config{Node: 1, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default()}
 	// The virtual clock stands still, so a deferred request needs a goroutine.
-	c.Nodes[1].Node = node.Start(node.Config{Config: config, DiskQueue: func(priority node.Priority, task func()) {
-		if priority == node.PriorityForeground {
+	c.Nodes[1].Node = node.Start(node.Config{Config: config, DiskQueue: func(class node.TaskClass, task func()) {
+		if class.Priority == node.PriorityForeground {
 			go task()
 		} else {
 			task()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -23,11 +24,53 @@ type Priority uint8
 const (
 	PriorityForeground Priority = iota
 	PriorityRepair
+	// PriorityLog waits for the log, and so must not occupy a worker that could read.
+	PriorityLog
 	PriorityCount
 )
 
 // DiskQueue runs tasks that wait for the disk. It returns at once, and may be called with any lock held.
-type DiskQueue func(priority Priority, task func())
+type DiskQueue func(class TaskClass, task func())
+
+// TaskClass says how a DiskQueue schedules a task. Only PriorityForeground uses the other fields.
+type TaskClass struct {
+	Priority Priority
+	// Allocations share the workers fairly, and so do the kinds of requests within one.
+	Allocation cluster.AllocationID
+	Kind       wire.Kind
+	// Deadline, unless 0, is the elapsed time from which the queue may call Drop in place of the task.
+	Deadline time.Duration
+	Drop     func()
+}
+
+// WriteLog is the backpressure of a store's writes.
+type WriteLog interface {
+	// IsLogFull reports whether a write of size bytes would wait.
+	IsLogFull(size int) bool
+	WaitForLogCapacity(size int)
+}
+
+// getDeadline returns the elapsed time at which the sender of a request that has just arrived stops waiting, or 0.
+func (n *Node) getDeadline(request wire.Request) time.Duration {
+	if read, isRead := request.(*wire.Read); isRead && read.Timeout > 0 {
+		return n.env.Clock.GetElapsed() + read.Timeout
+	}
+	return 0
+}
+
+func classifyRequest(request wire.AllocationRequest, responder Responder, deadline time.Duration) TaskClass {
+	return TaskClass{
+		Allocation: request.GetAllocation(), Kind: request.GetKind(), Deadline: deadline,
+		Drop: func() { refuseUnlessOK(request, responder, wire.StatusNotReady) },
+	}
+}
+
+// mustWaitForLog reports whether request would block on the log while it holds its replica's lock.
+func (n *Node) mustWaitForLog(request wire.Request, payloadSize int) bool {
+	return isOrdered(request) && n.isLogFull(payloadSize)
+}
+
+func (n *Node) isLogFull(size int) bool { return n.log != nil && n.log.IsLogFull(size) }
 
 // attempt counts the tries of one use of a replica.
 type attempt uint8
@@ -66,10 +109,12 @@ func (n *Node) getUnlockedStore(a attempt) kv.Store {
 
 type deferredRequest struct {
 	// sender is nil for a Commit that the node has derived from another request.
-	sender    Sender
-	request   wire.AllocationRequest
-	responder Responder
-	attempt   attempt
+	sender      Sender
+	request     wire.AllocationRequest
+	responder   Responder
+	attempt     attempt
+	payloadSize int
+	deadline    time.Duration
 }
 
 // isOrdered reports whether request must not overtake an earlier one that is ordered. An Accept that
@@ -90,6 +135,7 @@ func (n *Node) deferRequest(sender Sender, request wire.AllocationRequest, paylo
 		return
 	}
 	deferred := &deferredRequest{sender: sender, request: request, responder: responder, attempt: inlineAttempt + 1}
+	deferred.payloadSize, deferred.deadline = payloadSize, n.getDeadline(request)
 	if !isOrdered(request) {
 		n.submitPrefetch(deferred, func() { n.serveUnordered(deferred) })
 		return
@@ -148,7 +194,7 @@ func (e *cacheEntry) removeDeferredWrite() *deferredRequest {
 
 // commitWithoutWait is for a request that names a decision, but is correct without it. It requires the entry's lock.
 func (n *Node) commitWithoutWait(entry *cacheEntry, decided history.Head) {
-	if decided.Version <= entry.deferredDecision || n.commitOrCatchUp(entry, decided, inlineAttempt) {
+	if decided.Version <= entry.deferredDecision || (!n.isLogFull(0) && n.commitOrCatchUp(entry, decided, inlineAttempt)) {
 		return
 	}
 	commit := &wire.Commit{Allocation: entry.allocation, Decided: decided}
@@ -163,8 +209,11 @@ type discardingResponder struct{}
 func (discardingResponder) Reply(codec.Value) {}
 func (discardingResponder) Fail(error)        {}
 
-// retryRequest reports false if deferred has missed the cache again.
+// retryRequest reports false if deferred has missed the cache again, or must wait for the log.
 func (n *Node) retryRequest(deferred *deferredRequest) bool {
+	if n.mustWaitForLog(deferred.request, deferred.payloadSize) {
+		return false
+	}
 	status := n.routeRequest(deferred.sender, deferred.request, deferred.responder, deferred.attempt)
 	if status == statusDeferred {
 		return false
@@ -173,9 +222,16 @@ func (n *Node) retryRequest(deferred *deferredRequest) bool {
 	return true
 }
 
-// submitPrefetch makes a worker prefetch for deferred, and then call retry.
+// submitPrefetch makes a worker prefetch for deferred or wait for the log, and then call retry.
 func (n *Node) submitPrefetch(deferred *deferredRequest, retry func()) {
-	n.diskQueue(PriorityForeground, func() {
+	if n.mustWaitForLog(deferred.request, deferred.payloadSize) {
+		n.diskQueue(TaskClass{Priority: PriorityLog}, func() {
+			n.log.WaitForLogCapacity(deferred.payloadSize)
+			retry()
+		})
+		return
+	}
+	n.diskQueue(classifyRequest(deferred.request, deferred.responder, deferred.deadline), func() {
 		// FetchFragments uses no replica, and its retry waits for the disk itself.
 		if deferred.request.GetKind() != wire.KindFetchFragments {
 			n.prefetchReplica(deferred.request.GetAllocation(), func(copied *replica.Replica) { applyRequest(copied, deferred.request) })

@@ -49,7 +49,7 @@ func newMember(t *testing.T) *member {
 func (m *member) startNode(store kv.Store, submit func(task func())) {
 	process := m.cluster.Nodes[1].Process
 	config := repair.Config{Node: 1, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default()}
-	m.node = node.Start(node.Config{Config: config, DiskQueue: func(_ node.Priority, task func()) { submit(task) }})
+	m.node = node.Start(node.Config{Config: config, DiskQueue: func(_ node.TaskClass, task func()) { submit(task) }})
 	require.True(m.t, m.cluster.Clock.AdvanceUntil(time.Minute, m.node.IsReady))
 }
 

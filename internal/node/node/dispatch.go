@@ -69,7 +69,7 @@ func (n *Node) handleBackground(sender Sender, kind wire.Kind, payload []byte, r
 		return
 	}
 	// Most of these requests scan the store.
-	n.diskQueue(PriorityRepair, func() { n.serveBackground(request, responder) })
+	n.diskQueue(TaskClass{Priority: PriorityRepair}, func() { n.serveBackground(request, responder) })
 }
 
 func (n *Node) serveBackground(request wire.Request, responder Responder) {
@@ -92,7 +92,9 @@ func (n *Node) serveRequest(sender Sender, request wire.Request, payloadSize int
 		n.repairer.Throttle.ObserveRequest()
 	}
 	status := wire.StatusNotReady
-	if n.IsReady() || (sender.IsNode() && (kind == wire.KindFetchHistory || kind == wire.KindFetchFragments)) {
+	if n.IsReady() && n.mustWaitForLog(request, payloadSize) {
+		status = statusDeferred
+	} else if n.IsReady() || (sender.IsNode() && (kind == wire.KindFetchHistory || kind == wire.KindFetchFragments)) {
 		status = n.routeRequest(sender, request, responder, inlineAttempt)
 	}
 	if status == statusDeferred {

@@ -10,7 +10,7 @@ func (n *Node) serveVersionedListing(read pendingRead) {
 		refuseUnlessOK(read.request, responder, wire.StatusNotReady)
 		return
 	}
-	n.diskQueue(PriorityForeground, func() {
+	n.diskQueue(classifyRequest(read.request, responder, n.getDeadline(read.request)), func() {
 		entry, status := n.lockReplica(read.request.Allocation, 0, blockingAttempt)
 		if status != wire.StatusOK {
 			refuseUnlessOK(read.request, responder, status)

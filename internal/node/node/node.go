@@ -38,6 +38,8 @@ type Config struct {
 	WriteLatency *latency.Histogram
 	// DiskQueue runs the requests that have missed the caches. The default is a timer without a delay.
 	DiskQueue DiskQueue
+	// Log, if set, is that of Store. A write that it would block then waits in DiskQueue, without a lock.
+	Log WriteLog
 }
 
 // Node is safe for concurrent use.
@@ -48,6 +50,7 @@ type Node struct {
 	env          *wire.Environment
 	store        kv.Store
 	diskQueue    DiskQueue
+	log          WriteLog
 	repairer     *repair.Repairer
 	collector    *gc.Collector
 	handovers    *handover.Agent
@@ -77,9 +80,10 @@ func Start(config Config) *Node {
 		startedAt:    config.Environment.Clock.GetElapsed(),
 		writeLatency: cmp.Or(config.WriteLatency, new(latency.Histogram)),
 		diskQueue:    config.DiskQueue,
+		log:          config.Log,
 	}
 	if n.diskQueue == nil {
-		n.diskQueue = func(_ Priority, task func()) { n.env.Clock.AfterFunc(0, task) }
+		n.diskQueue = func(_ TaskClass, task func()) { n.env.Clock.AfterFunc(0, task) }
 	}
 	n.stops.loadEpochs(n.store)
 	n.repairer = repair.New(config.Config, n)

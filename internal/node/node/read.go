@@ -72,7 +72,7 @@ func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isFin
 // deferAnswer repeats only FinishRead, so the reply keeps the member's state at the request's arrival.
 // The answer and its fragment then both come from a later committed state, as for a parked read.
 func (n *Node) deferAnswer(read pendingRead, failed attempt, prefetch func()) {
-	n.diskQueue(PriorityForeground, func() {
+	n.diskQueue(classifyRequest(read.request, read.responder, n.getDeadline(read.request)), func() {
 		prefetch()
 		n.resumeRead(read, failed+1)
 	})

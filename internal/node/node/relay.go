@@ -13,7 +13,9 @@ func (n *Node) serveRelayHistory(request *wire.RelayHistory, rights history.Righ
 	if !isAdmitted {
 		return wire.StatusNotReady
 	}
-	n.diskQueue(PriorityRepair, func() { responder.Reply(&wire.StatusReply{Status: n.copyRelayedBatches(request, rights)}) })
+	n.diskQueue(TaskClass{Priority: PriorityRepair}, func() {
+		responder.Reply(&wire.StatusReply{Status: n.copyRelayedBatches(request, rights)})
+	})
 	return wire.StatusOK
 }
 

@@ -33,7 +33,7 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 		s.server.catalog.storeEntry(entry, func() { reply(wire.StatusOK) })
 	}
 	if mayQueueNaming(s, id) && !s.server.node.HasLeft(id.Group) {
-		s.server.diskQueue(node.PriorityForeground, storeName)
+		s.server.diskQueue(node.TaskClass{Allocation: id, Kind: request.GetKind()}, storeName)
 		return
 	}
 	s.startAuthorization(func(ctx context.Context) wire.Status { return s.waitForNamingAdmission(ctx, id) }, func(status wire.Status) {

@@ -173,6 +173,7 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 	collection := s.makeCollectionOptions(ctx, env)
 	s.filesystemID = readFilesystemID(cmp.Or(s.config.BulkDirectory, s.config.DataDirectory))
 	config := node.Config{RunID: s.control.RunID, WriteLatency: &s.writeLatency, DiskQueue: s.diskQueue, Collection: collection}
+	config.Log = s.disk.store
 	config.Config = repair.Config{
 		Node:        id,
 		Environment: env,

@@ -99,16 +99,39 @@ func (l *commitLog) getPendingRange() (start, end address) {
 
 // waitForCapacity applies backpressure to a write of size bytes.
 func (l *commitLog) waitForCapacity(size int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.waitWhileFull(size)
+	l.uploadCredit.observeWrite(size)
+}
+
+// IsLogFull reports whether a Write of size bytes would wait.
+func (s *Store) IsLogFull(size int) bool {
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	return s.log.isFull(size)
+}
+
+// WaitForLogCapacity is the wait of a Write of size bytes, for a caller that has yet to take its locks.
+func (s *Store) WaitForLogCapacity(size int) {
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	s.log.waitWhileFull(size)
+}
+
+// isFull and waitWhileFull require the mutex.
+func (l *commitLog) isFull(size int) bool {
 	limit := maxPendingBytes
 	if size >= bulkSize {
 		limit = maxPendingBulkBytes
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for len(l.pending.data) >= limit && !l.isStopped {
+	return len(l.pending.data) >= limit && !l.isStopped
+}
+
+func (l *commitLog) waitWhileFull(size int) {
+	for l.isFull(size) {
 		l.waitForNextFrame()
 	}
-	l.uploadCredit.observeWrite(size)
 }
 
 // waitForNextFrame requires the mutex, and may return early.

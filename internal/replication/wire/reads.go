@@ -25,6 +25,8 @@ type Read struct {
 	// WithLog asks for ReadReply.Log, back to LogAge.
 	WithLog bool
 	LogAge  time.Duration
+	// Timeout, unless 0, is the sender's remaining time. A member whose disk has not begun the read by then answers StatusNotReady.
+	Timeout time.Duration
 }
 
 // GetKind implements Request.
@@ -45,6 +47,7 @@ func (m *Read) Code(c *codec.Codec) {
 	m.CachedBlob.Code(c)
 	c.Bool(&m.WithLog)
 	codec.Int(c, &m.LogAge)
+	codec.Int(c, &m.Timeout)
 }
 
 // GetAwaitedVersion returns the version that a member should commit before it finishes reply.

@@ -32,7 +32,7 @@ func (d *disk) GetCachedView() kv.Store {
 }
 
 // submitTask is the node's node.DiskQueue. Tasks complete in any order, and other events run between them.
-func (d *disk) submitTask(_ node.Priority, task func()) {
+func (d *disk) submitTask(_ node.TaskClass, task func()) {
 	var delay time.Duration
 	if s := d.process.sim; s.profile.cold.missRate != 0 {
 		delay = s.drawDuration(s.profile.cold.readDelay/4, s.profile.cold.readDelay)
