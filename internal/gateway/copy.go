@@ -11,8 +11,9 @@ import (
 
 // objectCopy is a CopyObject request and its result.
 type objectCopy struct {
-	source  copySource
-	options client.CopyOptions
+	admission *admission
+	source    copySource
+	options   client.CopyOptions
 	// checksumName is set if the request selects a checksum algorithm.
 	checksumName string
 
@@ -21,7 +22,7 @@ type objectCopy struct {
 }
 
 func (h *handler) parseObjectCopy(r *request) (c *objectCopy, err error) {
-	c = new(objectCopy)
+	c = &objectCopy{admission: h.admission}
 	if c.source, err = h.openCopySource(r); err != nil {
 		return nil, err
 	}
@@ -49,7 +50,9 @@ func (h *handler) copyObject(r *request) error {
 		return err
 	}
 	if c.source.bucket == r.bucket && !c.options.ReplaceAttributes && c.checksumName == "" && !hasCopyCondition(r) {
-		c.result, err = r.allocation.Copy(r.ctx, c.source.key, r.key, c.options)
+		c.result, err = c.admission.runCopy(r, c.source.bucket, func() (client.CopyResult, error) {
+			return r.allocation.Copy(r.ctx, c.source.key, r.key, c.options)
+		})
 	} else {
 		err = c.copyAfterReading(r)
 	}
@@ -103,7 +106,9 @@ func (c *objectCopy) copyVersion(r *request, source *client.Allocation, file *cl
 	}
 	c.checksum.storeIn(attributes)
 	options := client.CopyOptions{SourceVersion: info.Version, Target: c.options.Target, ReplaceAttributes: true, Attributes: attributes}
-	c.result, err = target.CopyFrom(r.ctx, source, c.source.key, r.key, options)
+	c.result, err = c.admission.runCopy(r, c.source.bucket, func() (client.CopyResult, error) {
+		return target.CopyFrom(r.ctx, source, c.source.key, r.key, options)
+	})
 	return err
 }
 

@@ -82,7 +82,7 @@ func (m *metrics) WriteMetrics(w monitoring.Writer) {
 		w.WriteGauge("gateway_certificate_expiry_timestamp_seconds", "Time at which the S3 certificate expires.", float64(expiry.Unix()))
 	}
 	w.WriteGauge("gateway_scheduling_delay_seconds", "Mean lateness of the gateway's timers.", m.getSchedulingDelay().Seconds())
-	w.WriteGauge("gateway_queued_requests", "S3 requests that wait for admission.", float64(m.admission.GetLoad().WaitingCount))
+	w.WriteGauge("gateway_queued_requests", "S3 requests that wait for admission.", float64(m.admission.requests.GetLoad().WaitingCount))
 	for index, label := range operationLabels {
 		w.WithLabel("operation", label).WriteHistogram("gateway_request_duration_seconds",
 			"Duration of S3 requests, with the transfer of their bodies.", &m.latencies[index])

@@ -27,10 +27,11 @@ func (h *handler) serveWithinLimit(r *request, route *route) error {
 		// No grant on the bucket was checked, so the key gets a share of its own. No bucket's name has a slash.
 		bucket = "/" + r.accessKey.ID
 	}
-	if err := h.admission.admitRequest(r, bucket); err != nil {
+	ticket, err := h.admission.admitRequest(r, bucket)
+	if err != nil {
 		return err
 	}
-	defer h.admission.Release(&r.ticket)
+	defer h.admission.requests.Release(ticket)
 	if !h.requestLimiter.TryAcquire(bucket, cost) {
 		return errSlowDown
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/limiter"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
@@ -33,7 +32,6 @@ type request struct {
 	startTime time.Time
 	// deadline covers all reads and writes of the request, on any bucket.
 	deadline deadline.Deadline
-	ticket   limiter.Ticket
 	// id is the x-amz-request-id, in hexadecimal. The log line of a failure has it too.
 	id     [16]byte
 	bucket string
