@@ -33,6 +33,10 @@ const maxSharedReadAhead = staging.SharedWindow / 2
 // fetchCount is the number of stripes in transit for all downloads of the process. readAheadCount is the sum of their len(inFlight).
 var fetchCount, readAheadCount atomic.Int64
 
+// largeSegmentCount counts the segments above stalledShardCount that the process's downloads hold. From staging.SharedWindow on,
+// further ones are small, because each of a burst of receivers that stall would otherwise hold a stripe.
+var largeSegmentCount atomic.Int64
+
 // decodeBuffers are used only during the reconstruction of a stripe, so all downloads share them.
 var decodeBuffers = makeFreeList(stripePool)
 
@@ -68,6 +72,8 @@ type segment struct {
 	blob       history.Blob
 	stripe     uint32
 	start, end int // within the stripe
+	// isLarge means that largeSegmentCount includes the segment.
+	isLarge bool
 
 	isFetched chan struct{}
 	// unread aliases payloads.
@@ -183,6 +189,7 @@ func (d *Download) Close() {
 // releaseReadAhead leaves the buffers of running fetches to the garbage collector.
 func (d *Download) releaseReadAhead() {
 	for _, s := range d.inFlight {
+		s.releaseCount()
 		select {
 		case <-s.isFetched:
 			if s.err == nil {
@@ -197,9 +204,16 @@ func (d *Download) releaseReadAhead() {
 
 func (d *Download) releaseCurrent() {
 	if d.current != nil {
+		d.current.releaseCount()
 		d.current.releasePayloads()
 	}
 	d.current = nil
+}
+
+func (s *segment) releaseCount() {
+	if s.isLarge {
+		largeSegmentCount.Add(-1)
+	}
 }
 
 func (s *segment) releasePayloads() {
@@ -211,13 +225,16 @@ func (d *Download) takeSegment() *segment {
 	extent := &d.unrequested[0]
 	start := extent.Offset % erasure.StripeSize
 	length := min(extent.Length, erasure.StripeSize-start)
-	if d.recoveryBytes > 0 {
-		length = min(length, stalledShardCount*erasure.ShardSize-start%erasure.ShardSize)
+	isLarge := length > stalledShardCount*erasure.ShardSize
+	if d.recoveryBytes > 0 || (isLarge && largeSegmentCount.Load() >= staging.SharedWindow) {
+		length, isLarge = min(length, stalledShardCount*erasure.ShardSize-start%erasure.ShardSize), false
 		d.recoveryBytes -= length
+	} else if isLarge {
+		largeSegmentCount.Add(1)
 	}
 	taken := &segment{
 		blob: extent.Blob, stripe: uint32(extent.Offset / erasure.StripeSize),
-		start: int(start), end: int(start + length), isFetched: make(chan struct{}),
+		start: int(start), end: int(start + length), isLarge: isLarge, isFetched: make(chan struct{}),
 	}
 	extent.Offset += length
 	extent.Length -= length

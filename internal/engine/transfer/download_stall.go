@@ -52,6 +52,7 @@ func (d *Download) dropReadAhead() {
 		dropped = append(dropped, s.makeExtent(s.start))
 	}
 	d.unrequested = append(dropped, d.unrequested...)
+	d.current.releaseCount()
 	d.current, d.recoveryBytes = nil, stallRecoveryBytes
 	d.releaseReadAhead()
 }

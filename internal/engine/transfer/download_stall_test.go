@@ -9,6 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -42,4 +43,28 @@ func TestStalledDownloadDropsItsReadAheadAndKeepsItsBytes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBurstOfStalledDownloadsHoldsUnderOneMiBForEach(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		const downloadCount = 300
+		blob, err := g.uploadContent(makeContent(4 * erasure.StripeSize))
+		require.NoError(t, err)
+		heldBytes := 0
+		for range downloadCount {
+			download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, false)
+			t.Cleanup(download.Close)
+			_, err := download.ReadSegment()
+			require.NoError(t, err)
+			download.mutex.Lock()
+			for _, held := range append([]*segment{download.current}, download.inFlight...) {
+				heldBytes += held.end - held.start
+			}
+			download.mutex.Unlock()
+		}
+		require.Less(t, heldBytes, downloadCount<<20)
+		require.EqualValues(t, staging.SharedWindow, largeSegmentCount.Load())
+		time.Sleep(2 * stallTimeout)
+		require.Zero(t, largeSegmentCount.Load(), "stalled downloads must not slow later ones")
+	})
 }
