@@ -209,6 +209,8 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 		WithFragment:       r.options.WithData,
 		CachedBlob:         r.options.CachedBlob,
 		WithCurrentVersion: r.options.WithCurrentVersion,
+		// Progress can extend a read beyond stallTimeout.
+		Timeout: max(r.startedAt+stallTimeout-r.coordinator.env.Clock.GetElapsed(), refusalDelay),
 	}
 	var sentAt time.Duration
 	if startedAt := r.options.writeStartedAt; startedAt != nil {

@@ -44,6 +44,8 @@ type clientConnection struct {
 	isProbe atomic.Bool
 	// isDelivering is set while the reader decodes a reply and runs its callback.
 	isDelivering atomic.Bool
+	// isServerBusy is set from a progress notice to the next reply. A silence in that time is the handler's, not the network's.
+	isServerBusy atomic.Bool
 
 	mutex  sync.Mutex
 	stream *stream // nil until the server has admitted the client
@@ -246,6 +248,7 @@ func (c *clientConnection) receiveFrame(s *stream) error {
 	case h.frameType == frameReply && h.callID == 0:
 		return c.receiveNotice(payload)
 	case h.frameType == frameReply || h.frameType == frameError:
+		c.isServerBusy.Store(false)
 		c.isDelivering.Store(true)
 		c.finishCall(h, payload, s.version)
 		c.isDelivering.Store(false)

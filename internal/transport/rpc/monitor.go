@@ -106,7 +106,7 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 		go c.failAfterSilence(mayBeDropped)
 		return false
 	}
-	if mayBeDropped && !c.hasTrialDial && c.health.silence >= c.callTimeout/trialDivisor {
+	if mayBeDropped && !c.hasTrialDial && !c.isServerBusy.Load() && c.health.silence >= c.callTimeout/trialDivisor {
 		c.hasTrialDial = true
 		go c.replaceIfDropped()
 	}

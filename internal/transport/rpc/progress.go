@@ -99,6 +99,7 @@ func (c *clientConnection) recordPartialProgress(callID uint64) {
 func (c *clientConnection) receiveNotice(payload []byte) error {
 	var notice progressNotice
 	err := codec.Decode(payload, &notice)
+	c.isServerBusy.Store(true)
 	c.recordPartialProgress(notice.callID)
 	return err
 }

@@ -29,6 +29,7 @@ var episodes = append([]episode{
 	{"old-disk", false, (*injector).restoreOldDisk, []string{"old-disk node"}},
 	{"wipe-four", false, (*injector).wipeFourNodes, []string{"wipe node"}},
 	{"kill-all", false, (*injector).killEverything, []string{"group-kill"}},
+	{"overload", false, (*injector).overloadAllocation, nil},
 	{"each-role", false, (*injector).disableEachRole, []string{"kill gateway", checker.AppliedNodeOutage, checker.AppliedControllerOutage}},
 	{"shared-content", false, (*injector).shareDegradedContent, []string{"pause repair", checker.AppliedFurtherLoss, checker.AppliedOverlap}},
 	{"drain", false, (*injector).drainBesideFaults, drainActions},
