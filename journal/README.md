@@ -118,6 +118,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [design-review](design-review.md) | A review of the design before 0.1.0 | Record |
 | [newcomer](newcomer.md) | Following the docs as a first-time user | Record |
 | [independent-test-control-changes](independent-test-control-changes.md) | An attempt to lose changes of keys | Current |
+| [independent-test-conflicts](independent-test-conflicts.md) | An attempt to break the conflict rule and the upgrade to format 3 | Current |
 | [independent-test-s3-calls](independent-test-s3-calls.md) | An attempt to apply an S3 call twice or late | Current |
 | [independent-test-working-copies](independent-test-working-copies.md) | An attempt to make working copies lose files | Current |
 

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -65,6 +67,62 @@ func TestDelayedSaveConflictsWithOneThatWasUndecidedAtItsStart(t *testing.T) {
 		assert.Zero(t, result.ExitCode, result.Stderr)
 		return nil
 	})
+}
+
+// The first save waits in the socket of a paused home, and its caller has given up.
+func TestAbandonedSaveAtAPausedHomeReplacesNoLaterSave(t *testing.T) {
+	if !isLongRun() {
+		t.Skip("needs OSTRAKA_LONG_TESTS")
+	}
+	t.Parallel()
+	// callTimeout is below the silence after which a client bypasses a home. saveInterval is far above any travel time.
+	const callTimeout, saveInterval = 30 * time.Millisecond, time.Second
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	allocation, gateway := createAllocation(t, c, "film"), newS3Frontend(t, c, "film", 0)
+	abandoned := []byte("abandoned")
+	waitUntilTrue(t, "the home has evaluated an abandoned save", func() bool {
+		// A client forwards its writes only while it competes with a gateway.
+		writers := []frontend{gateway, {put: func(path string, content []byte, _ bool) error {
+			_, err := allocation.PutBytes(t.Context(), path, content, client.PutOptions{})
+			return err
+		}}}
+		startWriters(func(index int) (err error) {
+			for count := 0; count < 100 && err == nil; count++ {
+				err = writers[index].put(fmt.Sprint("other-", index), nil, false)
+			}
+			return err
+		})()
+		c.Pause("gateway-0")
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		defer cancel()
+		_, err := allocation.PutBytes(ctx, "scene", abandoned, client.PutOptions{})
+		if !errors.Is(err, client.ErrOutcomeUnknown) {
+			c.Resume("gateway-0")
+			return false
+		}
+		time.Sleep(saveInterval)
+		saved, err := allocation.PutBytes(t.Context(), "scene", []byte("later"), client.PutOptions{})
+		c.Resume("gateway-0")
+		time.Sleep(saveInterval)
+		return err == nil && hasLoggedChange(t, allocation, "scene", saved.Version)
+	})
+	requireFiles(t, c, "film", map[string][]byte{"scene": []byte("later")})
+}
+
+// hasLoggedChange reports whether a batch above version has a change of path, with any result.
+func hasLoggedChange(t *testing.T, allocation *client.Allocation, path string, version uint64) bool {
+	for record, err := range allocation.Log(t.Context()) {
+		require.NoError(t, err)
+		if record.Version <= version {
+			break
+		}
+		for _, operation := range record.Operations {
+			if operation.Changes[0].Path == path && operation.Result != "duplicate" {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func TestConcurrentMovesIntoOneDirectoryDoNotConflict(t *testing.T) {

@@ -21,6 +21,9 @@ var _ = registerMutants([]mutant{
 	{"base-includes-kept-batches", simulatorTest, []edit{
 		{baseRuleFile, "reporters.Count() < cluster.DataCount", "true"},
 	}},
+	{"time-at-a-paused-home-is-omitted", "internal/engine/router.TestHomeCountsTheTimeInItsSocket", []edit{
+		{"engine/router/home_clock.go", "min(sentAt, request.SentBefore.Elapsed)", "max(sentAt, request.SentBefore.Elapsed)"},
+	}},
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
 		{"node/node/write.go", "written.DeferReply()", ""},
 	}},

@@ -32,7 +32,7 @@ var _ = registerMutants([]mutant{
 	}},
 
 	// A write that moves keeps its beginning.
-	{"home-ignores-the-age", simulatorTest, []edit{{routerHomeFile, " - request.Age", ""}}},
+	{"home-ignores-the-age", simulatorTest, []edit{{"engine/router/home_clock.go", " - request.Age", ""}}},
 	{"new-id-drops-start-time", simulatorTest, []edit{{routerWriteFile, "s.InitStartTime(w.startedAt)", ""}}},
 	{"new-id-drops-base-version", "internal/engine/router.TestRepeatedWriteKeepsItsStartTimeAndBaseVersion", []edit{
 		{routerWriteFile, ", BaseVersionFixed: s.BaseVersionFixed}", "}"},

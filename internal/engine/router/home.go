@@ -49,7 +49,9 @@ func (r *Router) AnswerProbe() codec.Value {
 	return new(r.getHomeState())
 }
 
-func (r *Router) getHomeState() wire.HomeState { return wire.HomeState{Delay: r.delay.getDelay()} }
+func (r *Router) getHomeState() wire.HomeState {
+	return wire.HomeState{Delay: r.delay.getDelay(), Clock: wire.ClockReading{ClockID: r.clockID, Elapsed: r.getElapsed()}}
+}
 
 // RefuseWrite returns the reply to a write that this process does not submit.
 func (r *Router) RefuseWrite(cause error) codec.Value {
@@ -64,7 +66,7 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 		BaseVersionFixed: request.BaseVersionFixed, Timeout: request.Timeout,
 		Displaced: request.Displaced, FailsWithoutQuorum: request.FailsWithoutQuorum,
 	}
-	submission.InitStartTime(r.getElapsed() - request.Age)
+	submission.InitStartTime(r.findStartTime(request))
 	target := r.coordinators.getEntry(allocation)
 	sendReply := func(ended wire.Attempt) {
 		isCongested := ended.Err == nil && target.GetPendingBytes() >= congestedBytes

@@ -30,6 +30,7 @@ type peer struct {
 	hungAt atomic.Int64
 	// delay is the scheduling delay that the home last reported.
 	delay atomic.Int64
+	clock homeClock
 
 	mutex       sync.Mutex
 	isProbing   bool
@@ -63,14 +64,15 @@ func (p *peer) recordReply(state wire.HomeState) {
 
 // probeHome does nothing while an earlier probe is unanswered or recent.
 func (r *Router) probeHome(home wire.Home) {
-	target, sentAt := r.getPeer(home), r.getElapsed()
-	if !target.beginProbe(sentAt) {
+	target, sentAt := r.getPeer(home), r.readLocalTime()
+	if !target.beginProbe(sentAt.elapsed) {
 		return
 	}
 	reply := new(wire.HomeState)
 	r.callHome(home, wire.ClassProbe, &wire.Probe{}, reply, func(err error) {
-		target.endProbe(sentAt, r.getElapsed(), err == nil)
+		target.endProbe(sentAt.elapsed, r.getElapsed(), err == nil)
 		if err == nil {
+			target.clock.addReading(reply.Clock, sentAt, r.readLocalTime())
 			target.recordReply(*reply)
 		}
 	})

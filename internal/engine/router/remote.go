@@ -3,7 +3,6 @@ package router
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -22,7 +21,7 @@ type remoteAttempt struct {
 	peer   *peer
 	reply  wire.WriteReply
 	timer  wire.Timer
-	sentAt time.Duration
+	sentAt localTime
 	// replyCount is that of peer at the last check. Silence is counted in checks,
 	// not read from the clock, so a pause of this process is not blamed on the home.
 	replyCount       uint64
@@ -32,7 +31,7 @@ type remoteAttempt struct {
 
 func (w *routedWrite) forwardWrite(home wire.Home) {
 	r := w.router
-	a := &remoteAttempt{write: w, home: home, peer: r.getPeer(home), sentAt: r.getElapsed()}
+	a := &remoteAttempt{write: w, home: home, peer: r.getPeer(home), sentAt: r.readLocalTime()}
 	a.replyCount = a.peer.replyCount.Load()
 	if a.replyCount == 0 {
 		// This dials the connection for probes before a silence depends on it.
@@ -47,7 +46,8 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 		Allocation: w.Allocation, Operation: s.Operation, Payloads: s.Payloads, ConfirmedEpoch: s.ConfirmedEpoch,
 		BaseVersionFixed: s.BaseVersionFixed, Timeout: s.Timeout, Displaced: s.Displaced, FailsWithoutQuorum: s.FailsWithoutQuorum,
 	}
-	request.Age = max(wire.GetAge(a.sentAt, w.startedAt), 0)
+	request.Age = max(wire.GetAge(a.sentAt.elapsed, w.startedAt), 0)
+	request.SentBefore = a.peer.clock.getUpperBound(a.sentAt)
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
 	r.callHome(home, class, request, &a.reply, a.receiveReply)
@@ -62,6 +62,7 @@ func (a *remoteAttempt) receiveReply(err error) {
 	switch {
 	case err == nil:
 		ended = a.reply.Attempt
+		a.peer.clock.addReading(a.reply.Clock, a.sentAt, w.router.readLocalTime())
 		a.peer.recordReply(a.reply.HomeState)
 		w.entry.ObserveVersion(a.reply.KnownVersion)
 		if a.reply.IsCongested {
@@ -90,7 +91,7 @@ func (a *remoteAttempt) checkHome() {
 	now := r.getElapsed()
 	// A node writes so rarely that its connections to gateways are usually closed.
 	isSilent := a.silentCheckCount >= a.peer.getSilenceLimit(now, r.config.Self.Node != 0)
-	if progressAt := r.getProgressTime(a.home, a.sentAt+checkInterval); progressAt != 0 && now-progressAt < maxProbeLatency {
+	if progressAt := r.getProgressTime(a.home, a.sentAt.elapsed+checkInterval); progressAt != 0 && now-progressAt < maxProbeLatency {
 		// The home is receiving the write over a slow link, which also delays the probes.
 		isSilent = false
 	}
@@ -98,7 +99,7 @@ func (a *remoteAttempt) checkHome() {
 	case isSilent || a.peer.isSuspected():
 		a.peer.markSuspected(now + maxProbeLatency)
 		a.endAttempt(wire.Attempt{Err: errBypassed, HasUnresolvedCopy: true})
-	case now-a.sentAt >= min(idlePeriod, a.write.Submission.Timeout) && r.getHealth(a.home) == wire.HealthSilent:
+	case now-a.sentAt.elapsed >= min(idlePeriod, a.write.Submission.Timeout) && r.getHealth(a.home) == wire.HealthSilent:
 		// A shorter silence may be that of a home which reads a burst. But a late attempt must end within its own timeout.
 		a.endAttempt(wire.Attempt{Err: errConnectionSilent, HasUnresolvedCopy: true})
 	default:

@@ -54,6 +54,8 @@ type Router struct {
 	coordinators coordinatorTable
 	peers        sync.Map // wire.Home to *peer
 	delay        delayMeter
+	// clockID is the wall time of the router's creation, which differs between the runs of a process.
+	clockID int64
 	// backlog limits the writes that other processes have forwarded to this one, and admission orders them.
 	backlog   *limiter.Limiter[cluster.AllocationID]
 	admission *limiter.Admission[cluster.AllocationID]
@@ -63,6 +65,7 @@ type Router struct {
 func New(config Config) *Router {
 	r := &Router{config: config, env: config.Environment, backlog: limiter.NewLimiter[cluster.AllocationID](maxBacklogBytes)}
 	r.delay.clock, r.admission = r.env.Clock, newAdmission(r.env.Clock)
+	r.clockID = r.env.Clock.GetWallTime().UnixNano()
 	options := coordinator.Options{Home: config.Self, YieldsToHolder: true}
 	if r.isGoClient() {
 		// Others may have written meanwhile. A copy under the lost ballot would fix a known version that is

@@ -20,14 +20,31 @@ func (*Probe) GetKind() Kind { return KindProbe }
 // Code implements codec.Value.
 func (*Probe) Code(*codec.Codec) {}
 
+// ClockReading is a time by the monotonic clock of one run of a home.
+type ClockReading struct {
+	// ClockID is 0 if the time is unknown.
+	ClockID int64
+	Elapsed time.Duration
+}
+
+// Code implements codec.Value.
+func (r *ClockReading) Code(c *codec.Codec) {
+	codec.Int(c, &r.ClockID)
+	codec.Int(c, &r.Elapsed)
+}
+
 // HomeState is part of every reply to a probe or a write.
 type HomeState struct {
 	// Delay is the mean lateness of the home's timers.
 	Delay time.Duration
+	Clock ClockReading
 }
 
 // Code implements codec.Value.
-func (s *HomeState) Code(c *codec.Codec) { codec.Int(c, &s.Delay) }
+func (s *HomeState) Code(c *codec.Codec) {
+	codec.Int(c, &s.Delay)
+	s.Clock.Code(c)
+}
 
 // WriteRequest asks a home to coordinate one operation, whose ID and KnownVersion are final.
 // The fields from Operation on are those of a coordinator.Submission.
@@ -37,6 +54,8 @@ type WriteRequest struct {
 	MayRefuseVersion bool
 	// Age is the time since the write began.
 	Age time.Duration
+	// SentBefore is the latest time by the home's clock at which the origin may have measured Age.
+	SentBefore ClockReading
 
 	Operation          history.Operation
 	Payloads           [][]byte
@@ -58,6 +77,7 @@ func (m *WriteRequest) Code(c *codec.Codec) {
 	c.Bool(&m.FailsWithoutQuorum)
 	codec.Int(c, &m.Timeout)
 	codec.Int(c, &m.Age)
+	m.SentBefore.Code(c)
 	c.Bool(&m.BaseVersionFixed)
 	m.Operation.Code(c)
 	codec.LimitedSlice(c, &m.Payloads, uint64(len(m.Operation.Changes)), codeBytes)
