@@ -29,6 +29,9 @@ var _ = registerMutants([]mutant{
 	{"address-change-beside-old-quorum", "internal/controlplane/server.TestNodesAtNewAddressesWaitUntilTheOldEpochHasNoWriteQuorum", []edit{
 		{"controlplane/membership/address_change.go", "presentCount < cluster.DataCount", "presentCount < 5"},
 	}},
+	{"truncated-replicas-keep-their-tails", "internal/node/repair.TestTruncatedReplicasWithATailAreReplaced", []edit{
+		{prepareFile, "p.joining.Count() <= maxLostCount", "p.joining.Count() <= maxLostCount+1"},
+	}},
 	{"truncated-replica-votes", "internal/node/repair.TestTruncatedReplicaCountsAsJoining", []edit{
 		{replicaFile, "!r.IsVoting() || r.isTruncated", "!r.IsVoting()"},
 	}},

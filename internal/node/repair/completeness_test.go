@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 	"time"
 
@@ -194,4 +195,38 @@ func TestTruncatedReplicaCountsAsJoining(t *testing.T) {
 	c.DropRequest = nil
 	c.RequireConverged(time.Minute)
 	requireStatus(wire.StatusOK)
+}
+
+// A truncated replica takes no state transfer before its tail is decided, and with five of them no six other members can decide it.
+func TestTruncatedReplicasWithATailAreReplaced(t *testing.T) {
+	for _, count := range []int{4, 5, 8} {
+		t.Run(strconv.Itoa(count), func(t *testing.T) {
+			c, client := startCluster(t)
+			writeEveryKeyKind(c, client)
+			dropKinds(c, wire.KindCommit)
+			client.Put("tail", "acknowledged")
+			client.Kill()
+			all := []cluster.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}
+			truncateSpace(c, kv.SpaceFile, all[:count]...)
+			upgradeNodes(c, all...)
+			c.DropRequest = nil
+			c.RequireConverged(time.Minute)
+			reader := c.NewClient(client.Allocation)
+			require.Equal(t, []string{"acknowledged", "last"}, []string{reader.Get("tail"), reader.Get("z")})
+			require.Equal(t, readReplicatedKeys(c, 10), readReplicatedKeys(c, 1))
+		})
+	}
+}
+
+func TestKnownBugNineTruncatedReplicasServeNoFile(t *testing.T) {
+	c, client := startCluster(t)
+	writeEveryKeyKind(c, client)
+	truncated := []cluster.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9}
+	truncateSpace(c, kv.SpaceFile, truncated...)
+	upgradeNodes(c, truncated...)
+	c.Clock.Advance(time.Minute)
+	read, reply := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryFile, Path: "a"}}, &wire.ReadReply{}
+	require.NoError(t, client.CallNode(1, read, reply))
+	require.Equal(t, wire.StatusJoining, reply.Status, "the bug no longer shows")
+	t.Skip("known bug: no second member confirms the only complete replica, so the truncated ones never serve reads again")
 }

@@ -28,6 +28,8 @@ var errCutOff = fmt.Errorf("%w: more than %d of its nodes do not answer the coor
 type preparation struct {
 	votes                    []*vote
 	voting, joining, pending cluster.SlotSet
+	// truncatedVotes are those of joining members that have only lost committed keys. Only a member's recovery collects them.
+	truncatedVotes []*vote
 	// withheld members are responsive, and get no Prepare while too many others are not.
 	withheld cluster.SlotSet
 	// held members named holder, or another home, in their last reply.
@@ -45,6 +47,14 @@ type preparation struct {
 }
 
 func (p *preparation) getAnswered() cluster.SlotSet { return p.voting | p.joining }
+
+// selectVotes includes the truncated members only if the others can never be K. Each waits for the decision of its tail.
+func (p *preparation) selectVotes() (votes []*vote, joiningCount int) {
+	if p.joining.Count() <= maxLostCount {
+		return p.votes, p.joining.Count()
+	}
+	return slices.Concat(p.votes, p.truncatedVotes), p.joining.Count() - len(p.truncatedVotes)
+}
 
 // startTerm picks a ballot if a submission waits and the map is current.
 func (c *Coordinator) startTerm() bool {
@@ -244,6 +254,9 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 		p.voting.Add(slot)
 	case wire.StatusJoining:
 		p.joining.Add(slot)
+		if v, err := parseVote(slot, reply, p.votes); err == nil && len(v.tail) > 0 && c.options.WaitForAllMembers {
+			p.truncatedVotes = append(p.truncatedVotes, v)
+		}
 	case wire.StatusHeld:
 		p.held.Add(slot)
 		p.holder = reply.Holder
@@ -253,7 +266,7 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 		return
 	}
 	c.runs.current[slot] = reply.RunID
-	p.plan, p.planError = planRecovery(p.votes, p.joining.Count())
+	p.plan, p.planError = planRecovery(p.selectVotes())
 	if p.getAnswered().Count() >= cluster.WriteQuorum {
 		p.quorumAt = min(p.quorumAt, c.now)
 	}

@@ -25,7 +25,10 @@ func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
 	r.writeTransaction(r.beginTransaction())
 	if r.isJoining() {
 		reply.Status = wire.StatusJoining
-		return reply
+		// A truncated replica still knows its tail, and takes no state transfer before that is decided.
+		if !r.IsVoting() || len(r.tail) == 0 {
+			return reply
+		}
 	}
 	reply.Committed, reply.Certificate, reply.Abandoned = r.GetCommitted(), r.header.Certificate, r.replies.abandonment
 	for _, entry := range r.tail {
