@@ -70,6 +70,20 @@ func (c Call) BeginWrite(ctx context.Context, path string) (_ *Handle, err error
 	return &begun, TranslateError(err)
 }
 
+// MakeBaseAt returns the base of a write that follows version. The handle must come from BeginWrite.
+func (h *Handle) MakeBaseAt(version uint64) BaseVersion {
+	return BaseVersion{allocation: h.base.allocation, found: coordinator.Base{Version: version}}
+}
+
+// RaiseBase returns a handle whose writes also follow those that base follows. The handle must come from BeginWrite.
+func (h *Handle) RaiseBase(base BaseVersion) *Handle {
+	raised := *h
+	if base.allocation == h.base.allocation {
+		raised.base.found.Version = max(h.base.found.Version, base.found.Version)
+	}
+	return &raised
+}
+
 // getBase returns the base version that all writes of the handle share, if it has one yet.
 func (h *Handle) getBase() BaseVersion {
 	if h.base.hasVersion() || h.tracker == nil {

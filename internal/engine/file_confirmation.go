@@ -27,6 +27,15 @@ func (c Call) ConfirmFile(ctx context.Context, path string, version uint64) erro
 	return nil
 }
 
+// ReadStoredAttributes returns those of the file that an earlier request stored at path with version, or ErrFileReplaced.
+func (c Call) ReadStoredAttributes(ctx context.Context, path string, version uint64) (map[string]string, error) {
+	result, err := c.readFileVersion(ctx, path, version)
+	if err != nil {
+		return nil, TranslateError(err)
+	}
+	return DecodeAttributes(result.Answer.File.Attributes), nil
+}
+
 func (c Call) confirmExtents(ctx context.Context, path string, version uint64) error {
 	result, err := c.readFileVersion(ctx, path, version)
 	if err != nil {

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -25,6 +27,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/gateway"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func testRevocationEndsRunningRequests(f *fixture) {
@@ -213,4 +216,57 @@ func (f *fixture) waitForLogLine(pattern string) {
 		log, err := os.ReadFile(f.cluster.GetProcess("gateway-0").LogFile)
 		return err == nil && expected.Match(log)
 	}, 30*time.Second, 10*time.Millisecond)
+}
+
+func testUnansweredExpectationCountsFromItsHeader(f *fixture) {
+	const continueTimeout = time.Second
+	for _, isOverlapping := range []bool{false, true} {
+		waiting := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+			var text strings.Builder
+			request.Header.Set("Expect", "100-continue")
+			require.NoError(f, request.Write(&text))
+			header, body, _ := strings.Cut(text.String(), "\r\n\r\n")
+			f.pauseProcesses("gateway-0")
+			defer f.cluster.Resume("gateway-0")
+			f.withSecondGateway().mustPut("file", makeData(1))
+			_, err := io.WriteString(socket, header+"\r\n\r\n")
+			require.NoError(f, err)
+			bodyResult := make(chan error)
+			time.AfterFunc(continueTimeout, func() {
+				_, err := io.WriteString(socket, body)
+				bodyResult <- err
+			})
+			if isOverlapping {
+				time.Sleep(continueTimeout - overlapMargin/3)
+				f.withSecondGateway().mustPut("file", makeData(3))
+			}
+			return <-bodyResult
+		})
+		if _, err := waiting.put("file", makeData(2), s3.PutObjectInput{}); isOverlapping {
+			f.requireError(err, http.StatusConflict, "OperationAborted")
+		} else {
+			require.NoError(f, err)
+		}
+	}
+	f.requireContent("file", makeData(3))
+}
+
+// The kernel then has the same bytes and the same arrival time as for a request that was sent at once, after the save.
+func TestKnownBugWriteToAPausedGatewayBeginsWithItsLastPacket(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	slow := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+		var text bytes.Buffer
+		require.NoError(f, request.Write(&text))
+		f.pauseProcesses("gateway-0")
+		defer f.cluster.Resume("gateway-0")
+		_, err := socket.Write(text.Next(text.Len() - 1))
+		require.NoError(f, err)
+		f.withSecondGateway().mustPut("file", makeData(1))
+		time.Sleep(overlapMargin)
+		_, err = text.WriteTo(socket)
+		return err
+	})
+	slow.mustPut("file", makeData(2))
+	t.Skip("known bug: a request whose body arrives during a pause of its gateway replaces a save from earlier in that pause")
 }

@@ -24,6 +24,7 @@ type handler struct {
 	// store is the file API of engine.
 	store       *client.Client
 	signingKeys signingKeyCache
+	ffmpegPuts  putSequences
 	// domains and readOnlyClients are those of Config.
 	domains, readOnlyClients []string
 	// ownHosts are the configured host names that include no bucket.

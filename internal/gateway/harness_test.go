@@ -49,6 +49,8 @@ func TestS3(t *testing.T) {
 		{"absent-source", testStreamedCopyOfAnAbsentSource}, {"late-deletion", testWriteCountsFromItsArrival},
 		{"abandoned-lookup", testWriteAbandonedDuringLookup}, {"dropped-key", testBodyIsReadWithoutACachedKey},
 		{"defective-s3fs", testDefectiveS3fsMayOnlyRead}, {"stopping-gateway", testStoppingGatewayIsNotCounted},
+		{"ffmpeg-puts", testFFmpegPutsConflictOnlyWithOtherWriters}, {"repeated-checksums", testRepetitionsReturnTheirChecksums},
+		{"unanswered-expectation", testUnansweredExpectationCountsFromItsHeader},
 		{"equal-uploads", testEqualUploadsDoNotConflict}, {"colliding-writes", testEqualMD5HidesNoConflict},
 		{"fragmented-source", testPartCopiesLeaveExtentsForFurtherParts}, {"closed-connection", testWritesWithoutAWaitingClient},
 		{"repeated-puts", testRepeatedPutsAndDeletions}, {"repeated-copies", testRepeatedCopies},
@@ -57,15 +59,17 @@ func TestS3(t *testing.T) {
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			f := &fixture{T: t, ctx: t.Context(), cluster: cluster, bucket: &test.name}
-			manifest := cluster.GetManifest()
-			f.s3 = newS3Client(manifest.S3Endpoints[0], manifest.AccessKey, manifest.SecretKey)
-			_, err := f.s3.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket})
-			require.NoError(t, err)
-			test.run(f)
-		})
+		t.Run(test.name, func(t *testing.T) { test.run(newFixture(t, cluster, test.name)) })
 	}
+}
+
+func newFixture(t *testing.T, cluster *clustertest.Cluster, bucket string) *fixture {
+	f := &fixture{T: t, ctx: t.Context(), cluster: cluster, bucket: &bucket}
+	manifest := cluster.GetManifest()
+	f.s3 = newS3Client(manifest.S3Endpoints[0], manifest.AccessKey, manifest.SecretKey)
+	_, err := f.s3.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket})
+	require.NoError(t, err)
+	return f
 }
 
 type fixture struct {

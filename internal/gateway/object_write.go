@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/picoleta/ostraka/client"
 )
@@ -18,7 +19,12 @@ func (h *handler) putObject(r *request) error {
 	if options.Attributes, err = parseAttributes(r); err != nil {
 		return err
 	}
-	result, err := r.putPayload(body, options)
+	var result client.WriteResult
+	if strings.HasPrefix(r.Header.Get("user-agent"), ffmpegUserAgentPrefix) {
+		result, err = h.ffmpegPuts.putInOrder(r, body, options)
+	} else {
+		result, err = r.putPayload(body, options)
+	}
 	if err != nil {
 		return err
 	}

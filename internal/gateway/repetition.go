@@ -100,22 +100,23 @@ func markOutcomeUnknown(err error) error {
 }
 
 func (r *request) sendAppliedResult(route *route, applied *engine.AlreadyAppliedError) error {
-	if route.name == "CopyObject" || r.isCompletion() {
-		// That attempt may have ended before enough members held the shared content.
-		err := (*engine.Handle)(r.allocation).BeginCall().ConfirmFile(r.ctx, r.key, applied.Version)
-		if err != nil && !errors.Is(err, engine.ErrFileReplaced) {
-			return err
-		}
+	attributes, err := r.confirmAppliedContent(route, applied)
+	if err != nil && !errors.Is(err, engine.ErrFileReplaced) && !errors.Is(err, client.ErrUploadNotFound) {
+		return markOutcomeUnknown(err)
 	}
 	switch {
 	case r.Method == http.MethodDelete:
 		r.response.WriteHeader(http.StatusNoContent, 0)
 	case r.isCompletion():
-		r.sendCompletionResult(applied.ETag, nil)
+		r.sendCompletionResult(applied.ETag, attributes)
 	case route.name == "CopyObject":
-		r.sendDocument(http.StatusOK, newCopyDocument("CopyObjectResult", applied.ETag, applied.Time))
+		document := newCopyDocument("CopyObjectResult", applied.ETag, applied.Time)
+		findStoredChecksum(attributes).addValueAndType(document)
+		r.sendDocument(http.StatusOK, document)
 	case route.resource == copyResource:
-		r.sendDocument(http.StatusOK, newCopyDocument("CopyPartResult", applied.ETag, applied.Time))
+		document := newCopyDocument("CopyPartResult", applied.ETag, applied.Time)
+		findStoredChecksum(attributes).addValue(document)
+		r.sendDocument(http.StatusOK, document)
 	case r.verifiedBody == nil:
 		r.addETagHeader(applied.ETag)
 	case hex.EncodeToString(r.verifiedBody.actualMD5) == applied.ETag:
@@ -124,4 +125,33 @@ func (r *request) sendAppliedResult(route *route, applied *engine.AlreadyApplied
 		return errReusedInvocation
 	}
 	return nil
+}
+
+// confirmAppliedContent returns the attributes of the file or part that an earlier copy or completion has stored. They have its checksum.
+func (r *request) confirmAppliedContent(route *route, applied *engine.AlreadyAppliedError) (map[string]string, error) {
+	if route.name == "CopyObject" || r.isCompletion() {
+		call := (*engine.Handle)(r.allocation).BeginCall()
+		// That attempt may have ended before enough members held the shared content.
+		if err := call.ConfirmFile(r.ctx, r.key, applied.Version); err != nil {
+			return nil, err
+		}
+		return call.ReadStoredAttributes(r.ctx, r.key, applied.Version)
+	}
+	if route.resource != copyResource {
+		return nil, nil
+	}
+	number, _ := parsePartNumber(r) // the earlier attempt had the same
+	upload, err := r.openUpload()
+	if err != nil {
+		return nil, err
+	}
+	for part, err := range upload.ListParts(r.ctx, number-1) {
+		if err != nil || part.Number > number {
+			return nil, err
+		}
+		if part.ETag == applied.ETag {
+			return part.Attributes, nil
+		}
+	}
+	return nil, nil
 }

@@ -142,3 +142,38 @@ func testAbandonedPartReplacesNoLaterPart(f *fixture) {
 	})
 	f.requireError(uploadPart(abandoning, 1), http.StatusConflict, "OperationAborted")
 }
+
+func testRepetitionsReturnTheirChecksums(f *fixture) {
+	source, err := f.put("source", makeData(10), s3.PutObjectInput{ChecksumAlgorithm: types.ChecksumAlgorithmCrc64nvme})
+	require.NoError(f, err)
+	require.NotNil(f, source.ChecksumCRC64NVME)
+	key, copySource := aws.String("file"), aws.String(*f.bucket+"/source")
+	upload, err := f.s3.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{
+		Bucket: f.bucket, Key: key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc64nvme,
+	})
+	require.NoError(f, err)
+	part := types.CompletedPart{PartNumber: aws.Int32(2)}
+	for attempt := 1; attempt <= 2; attempt++ {
+		output, err := f.asAttempt(attempt).s3.UploadPartCopy(f.ctx, &s3.UploadPartCopyInput{
+			Bucket: f.bucket, Key: key, UploadId: upload.UploadId, PartNumber: part.PartNumber, CopySource: copySource,
+		})
+		require.NoError(f, err)
+		require.Equal(f, source.ChecksumCRC64NVME, output.CopyPartResult.ChecksumCRC64NVME)
+		part.ETag, part.ChecksumCRC64NVME = output.CopyPartResult.ETag, source.ChecksumCRC64NVME
+	}
+	// The later attempts find their files replaced.
+	for attempt := 1; attempt <= 2; attempt++ {
+		completed, err := f.asAttempt(attempt).s3.CompleteMultipartUpload(f.ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: f.bucket, Key: key, UploadId: upload.UploadId,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{part}},
+		})
+		require.NoError(f, err)
+		require.Equal(f, source.ChecksumCRC64NVME, completed.ChecksumCRC64NVME)
+		copied, err := f.asAttempt(attempt).s3.CopyObject(f.ctx, &s3.CopyObjectInput{
+			Bucket: f.bucket, Key: key, CopySource: copySource, ChecksumAlgorithm: types.ChecksumAlgorithmCrc64nvme,
+		})
+		require.NoError(f, err)
+		require.Equal(f, source.ChecksumCRC64NVME, copied.CopyObjectResult.ChecksumCRC64NVME)
+		f.mustPut(*key, makeData(2))
+	}
+}

@@ -1,8 +1,12 @@
 package s3clients
 
 import (
+	"bytes"
 	"context"
-	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -22,16 +26,26 @@ func testFFmpeg(f *fixture) {
 		}),
 	}))
 	allocation := f.cluster.NewClient().Allocation(f.bucket)
-	for _, frameCount := range []int{1, 50} {
-		key := fmt.Sprintf("clip-%d.mjpeg", frameCount)
+	for key, options := range map[string]string{
+		"frame.mjpeg": "-frames:v 1 -f mjpeg", "clip.mjpeg": "-frames:v 50 -f mjpeg",
+		// These send one PUT for each frame. A bitmap is too large to be stored inline.
+		"latest.jpg": "-frames:v 200 -f image2 -c:v mjpeg -update 1",
+		"latest.bmp": "-frames:v 30 -f image2 -c:v bmp -update 1",
+	} {
 		put, err := presigner.PresignPutObject(f.Context(), &s3.PutObjectInput{Bucket: &f.bucket, Key: &key})
 		require.NoError(f, err)
-		render := []string{"-nostdin", "-f", "lavfi", "-i", "testsrc2=size=640x360", "-frames:v", fmt.Sprint(frameCount), "-f", "mjpeg"}
-		expected := run(append(render, "-")...)
-		run(append(render, "-method", "PUT", put.URL)...)
+		render, localPath := strings.Fields("-nostdin -f lavfi -i testsrc2=size=640x360 "+options), filepath.Join(f.TempDir(), key)
+		run(append(render, localPath)...)
+		expected, err := os.ReadFile(localPath)
+		require.NoError(f, err)
+		method := []string{"-method", "PUT"}
+		if strings.Contains(options, "image2") {
+			method = []string{"-protocol_opts", "method=PUT"}
+		}
+		run(slices.Concat(render, method, []string{put.URL})...)
 		require.Eventually(f, func() bool {
 			actual, _, err := allocation.Get(f.Context(), key)
-			return err == nil && string(actual) == expected
+			return err == nil && bytes.Equal(actual, expected)
 		}, clustertest.ConvergenceTimeout, 10*time.Millisecond, key)
 	}
 }

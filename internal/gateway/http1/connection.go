@@ -29,6 +29,7 @@ const (
 // connection is used by one goroutine at a time, except for closeIfIdle.
 type connection struct {
 	server *server
+	number uint64
 	socket socket
 	// stream is socket, or TLS on it.
 	stream net.Conn
@@ -141,7 +142,7 @@ func (c *connection) serveRequest(ctx context.Context) bool {
 		}
 		return false
 	}
-	c.request.ArrivalTime = c.socket.TakeArrivalTime()
+	c.request.ArrivalTime, c.request.ConnectionNumber = c.findHeaderArrival(), c.number
 	c.response.reset()
 	c.body = newBody(c)
 	c.request.Body, c.request.IsTLS, c.request.socket = &c.body, c.server.TLS != nil, &c.socket

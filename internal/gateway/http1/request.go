@@ -29,6 +29,8 @@ type Request struct {
 	RawQuery string
 	Host     string
 	Header   Header
+	// ConnectionNumber rises in the order in which the server accepts connections.
+	ConnectionNumber uint64
 	// ContentLength is -1 for a chunked body.
 	ContentLength int64
 	// Body returns io.EOF only at the declared end. Its first read answers "Expect: 100-continue".

@@ -54,9 +54,11 @@ type server struct {
 	// logLimiter keeps peers from producing a log line for each connection.
 	logLimiter *rate.Limiter
 	goroutines sync.WaitGroup
+	pauses     pauseDetector
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
+	mutex         sync.Mutex
+	connections   map[*connection]struct{}
+	acceptedCount uint64
 }
 
 // Serve accepts connections until ctx ends or listener fails, and then shuts down. It closes listener.
@@ -65,6 +67,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	lifetime, abort := context.WithCancel(context.WithoutCancel(ctx))
 	defer abort()
 	defer listener.Close()
+	go s.pauses.watchProcess(lifetime)
 	stop := context.AfterFunc(ctx, func() {
 		s.isDraining.Store(true)
 		time.AfterFunc(s.ShutdownDelay, func() { listener.Close() })
@@ -92,6 +95,8 @@ func (s *server) startConnection(lifetime context.Context, socket net.Conn) {
 		return
 	}
 	c := newConnection(s, socket)
+	s.acceptedCount++
+	c.number = s.acceptedCount
 	s.connections[c] = struct{}{}
 	s.goroutines.Go(func() {
 		c.serveRequests(lifetime)
