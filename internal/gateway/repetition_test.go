@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // asAttempt sends each request as that attempt of one invocation. Repetitions go to the second gateway.
@@ -176,4 +178,19 @@ func testRepetitionsReturnTheirChecksums(f *fixture) {
 		require.Equal(f, source.ChecksumCRC64NVME, copied.CopyObjectResult.ChecksumCRC64NVME)
 		f.mustPut(*key, makeData(2))
 	}
+}
+
+// A user who saves the first content again sends the same bytes.
+func TestKnownBugRepetitionWithoutInvocationIDReplacesALaterSave(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	unidentified := f.withOptions(s3.WithAPIOptions(func(stack *middleware.Stack) error {
+		_, err := stack.Build.Remove("ClientRequestID")
+		return err
+	}))
+	unidentified.mustPut("file", makeData(1))
+	f.mustPut("file", makeData(2))
+	unidentified.mustPut("file", makeData(1))
+	f.requireContent("file", makeData(1))
+	t.Skip("known bug: a repetition without an invocation ID is a new write")
 }
