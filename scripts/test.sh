@@ -44,6 +44,9 @@ packages=$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}} {{.Te
 while read -r package imports; do
 	if [[ $package =~ $excluded_pattern ]]; then
 		continue
+	elif [[ $package == */ostraka/test ]]; then
+		# It takes the longest, so it starts first.
+		cluster_packages=("$package" "${cluster_packages[@]}")
 	elif [[ $imports == */clustertest* ]]; then
 		cluster_packages+=("$package")
 	else
@@ -55,7 +58,7 @@ status=0
 "${go_test[@]}" "$@" "${unit_packages[@]}" || status=$?
 [[ $test_set == foreground ]] || start_background_job "${go_test[@]}" "$@" "${background_packages[@]}"
 # A cluster has 14 or more processes, with real timeouts. The defaults of `go test` would start core_count² clusters at once.
-"${go_test[@]}" "-p=$((core_count / 32 + 1))" "-parallel=$((core_count / 8 + 2))" "$@" "${cluster_packages[@]}" || status=$?
+"${go_test[@]}" "-p=$((core_count / 16 + 1))" "-parallel=$((core_count / 8 + 2))" "$@" "${cluster_packages[@]}" || status=$?
 [[ $test_set == foreground ]] || wait_for_background_job || status=$?
 [[ $test_set == foreground ]] || test_known_bugs "$@" || status=$?
 exit "$status"
