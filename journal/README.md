@@ -65,6 +65,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [release-lineage](release-lineage.md) | A replica is erased only if the members' lineage has its last batch | Current |
 | [scrub-by-blob](scrub-by-blob.md) | The scrub reads by blob, and three peers confirm each page | Current |
 | [stragglers-in-a-quorum](stragglers-in-a-quorum.md) | Why writes stall when stragglers become part of the quorum | Current |
+| [compaction](compaction.md) | Compaction goes by cost and benefit, and writes slow before they are refused | Current |
+| [two-devices](two-devices.md) | A node keeps large fragments on a second device | Current |
 
 ## Control plane
 
@@ -121,6 +123,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-conflicts](independent-test-conflicts.md) | An attempt to break the conflict rule and the upgrade to format 3 | Current |
 | [independent-test-s3-calls](independent-test-s3-calls.md) | An attempt to apply an S3 call twice or late | Current |
 | [independent-test-working-copies](independent-test-working-copies.md) | An attempt to make working copies lose files | Current |
+| [independent-test-status-evidence](independent-test-status-evidence.md) | An attempt to break the status's evidence, the lineage and the scrub | Current |
 
 ## Measurements
 
