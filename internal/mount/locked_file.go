@@ -87,6 +87,7 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHand
 	if err != nil {
 		return err
 	}
+	f.expireReplacedName(n, &current)
 	// A changed page of a mapping must become an edit of its own version, or it would overwrite a part of the current one.
 	var hasOutdatedPages bool
 	if f.runLocked(func() { hasOutdatedPages = current.stamp != n.entry.stamp && n.mayHaveMappedWrites() }); hasOutdatedPages {
@@ -112,6 +113,19 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHand
 		f.runLocked(func() { n.hasOutdatedPages = n.hasOutdatedPages && n.entry.stamp != adopted })
 	}
 	return nil
+}
+
+// expireReplacedName ends the kernel's caching of the name of n if that is now current, another file.
+// Programs that delete their lock file compare its inode number with that of the name once they have the lock.
+func (f *fileSystem) expireReplacedName(n *node, current *entry) {
+	var parentID uint64
+	var name string
+	var isCached bool
+	if f.runLocked(func() {
+		parentID, name, isCached = n.parent.id, n.name, current.fileID != n.entry.fileID && !n.cachedAt.IsZero()
+	}); isCached {
+		f.server.EntryNotify(parentID, name)
+	}
 }
 
 // adoptLockedVersion counts the lock as another open of h. The caller holds both locks of n.

@@ -94,6 +94,9 @@ func prepareDirectories(config *Config) (err error) {
 	if _, err := os.Stat(fuseDevice); err != nil {
 		return fmt.Errorf("FUSE is not available: %w; load the fuse module, or pass the device to the container", err)
 	}
+	if err := unix.Access(fuseDevice, unix.R_OK|unix.W_OK); errors.Is(err, unix.EACCES) {
+		return fmt.Errorf("user %d may not open %s; its usual mode is 0666", os.Getuid(), fuseDevice)
+	}
 	// Unlike stat, statfs is never answered from the kernel's cache.
 	for errors.Is(unix.Statfs(config.Directory, new(unix.Statfs_t)), unix.ENOTCONN) {
 		if err := detachMount(config.Directory); err != nil {

@@ -25,6 +25,7 @@ func TestOverlaps(t *testing.T) {
 		"OpenAfterFailedClose": testOpenAfterFailedClose, "AppendedRecordsStayWhole": testAppendedRecordsStayWhole,
 		"RemovalAfterRefusal": testRemovalAfterRefusal, "DirectoryRenameDuringSave": testDirectoryRenameDuringSave,
 		"CloseAfterFailedUnlock": testCloseAfterFailedUnlock, "UnlockFollowsRelease": testUnlockFollowsRelease,
+		"LockOfDeletedFile": testLockOfDeletedFile,
 	})
 }
 
@@ -143,6 +144,15 @@ func testLockAfterConflict(t *testing.T, f *fixture) {
 	require.ErrorIs(t, ours.Sync(), syscall.ESTALE)
 	require.NoError(t, lockFile(f.second.openFile("file", os.O_RDWR), unix.LOCK_EX))
 	require.ErrorIs(t, lockFile(ours, unix.LOCK_EX|unix.LOCK_NB), syscall.ESTALE)
+}
+
+// testLockOfDeletedFile follows programs that delete their lock file. Each checks after the lock that the name still has its file.
+func testLockOfDeletedFile(t *testing.T, f *fixture) {
+	ours := f.first.openFile("lock", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	require.NoError(t, syscall.Unlink(f.second.getPath("lock")))
+	require.NoError(t, lockFile(f.second.openFile("lock", os.O_WRONLY|os.O_CREATE), unix.LOCK_EX))
+	require.NoError(t, lockFile(ours, unix.LOCK_EX))
+	require.Equal(t, f.second.statFile("lock").Ino, f.first.statFile("lock").Ino)
 }
 
 func testLastWriterKeepsLock(t *testing.T, f *fixture) {
