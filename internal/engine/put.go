@@ -23,6 +23,8 @@ type Stream struct {
 	Size int64
 	// ComputeMD5 makes the ETag of a staged body its MD5.
 	ComputeMD5 bool
+	// omitsDigest is transfer.UploadRequest.OmitDigest.
+	omitsDigest bool
 	// BeforeStaging, unless nil, runs once the write has its base version, and can refuse the upload.
 	BeforeStaging func() error
 }
@@ -104,7 +106,7 @@ func (c Call) stageStream(ctx context.Context, id cluster.AllocationID, stream S
 	staged := &transfer.StagedBody{Allocation: id}
 	etag, err := staged.Upload(ctx, transfer.UploadRequest{
 		Stager: c.engine.stager, Deadline: c.deadline,
-		Body: stream.Reader, DeclaredSize: stream.Size, ComputeMD5: stream.ComputeMD5,
+		Body: stream.Reader, DeclaredSize: stream.Size, ComputeMD5: stream.ComputeMD5, OmitDigest: stream.omitsDigest,
 	})
 	content := history.Content{Size: staged.Size, ETag: etag, Digest: staged.Digest, Staged: staged.Blobs}
 	body := PreparedBody{staged: []*transfer.StagedBody{staged}, Content: content}

@@ -37,6 +37,8 @@ type UploadRequest struct {
 	DeclaredSize int64
 	// ComputeMD5 makes the ETag the content's MD5. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
 	ComputeMD5 bool
+	// OmitDigest spares SHA-256 for a body that is only a part of a file, and leaves StagedBody.Digest unset.
+	OmitDigest bool
 	// StripesPerBlob, unless it is 0, replaces staging.MaxBlobStripes.
 	StripesPerBlob uint32
 	// Placement, unless nil, may put blobs in data allocations.
@@ -45,10 +47,11 @@ type UploadRequest struct {
 
 // pipeline feeds a staging.Upload: the caller reads, one goroutine for each stripe encodes, and one hashes in order.
 type pipeline struct {
-	body     *StagedBody
-	upload   *staging.Upload
-	unhashed chan bodyStripe
-	space    reservation
+	body        *StagedBody
+	upload      *staging.Upload
+	unhashed    chan bodyStripe
+	omitsDigest bool
+	space       reservation
 
 	stripeBuffers, fragmentBuffers freeList
 }
@@ -67,7 +70,7 @@ func (b *StagedBody) Upload(ctx context.Context, request UploadRequest) (history
 	stager, stripesPerBlob := request.Stager, cmp.Or(request.StripesPerBlob, staging.MaxBlobStripes)
 	p := &pipeline{
 		body: b, upload: stager.StartUpload(b.Allocation, stripesPerBlob, request.Deadline), unhashed: make(chan bodyStripe, 2),
-		stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool),
+		stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool), omitsDigest: request.OmitDigest,
 	}
 	p.upload.Placement = request.Placement
 	p.space = reservation{stager: stager, declaredSize: request.DeclaredSize, maxSize: request.DeclaredSize}
@@ -141,7 +144,10 @@ func (p *pipeline) encodeStripe(stripe *staging.Stripe, read bodyStripe) {
 	}
 	fragments := erasure.EncodeInto(*buffer, stripe.Blob, stripe.Index, read.data)
 	stripe.Send(&fragments, release)
-	read.digest <- sha256.Sum256(read.data)
+	if !p.omitsDigest {
+		read.digest <- sha256.Sum256(read.data)
+	}
+	close(read.digest)
 }
 
 // hashStripes also releases each stripe's buffer.
@@ -158,7 +164,9 @@ func (p *pipeline) hashStripes(computeMD5 bool) history.ETag {
 		stripeDigests = append(stripeDigests, <-stripe.digest)
 		p.stripeBuffers.releaseBuffer(stripe.buffer)
 	}
-	p.body.Digest = history.CombineDigests(stripeDigests)
+	if !p.omitsDigest {
+		p.body.Digest = history.CombineDigests(stripeDigests)
+	}
 	etag := history.ETag{MD5: [md5.Size]byte(digest.Sum(nil))}
 	if !computeMD5 {
 		etag.PartCount = 1
