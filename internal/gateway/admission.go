@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/limiter"
 	"github.com/picoleta/ostraka/internal/transport/clock"
@@ -25,11 +23,6 @@ const (
 	admissionLease = 250 * time.Millisecond
 	// maxQueueDelay counts from a request's arrival in the kernel.
 	maxQueueDelay = 2 * time.Second
-
-	// A client that times out reconnects, which costs the gateway about as much as a request.
-	// So an overloaded gateway with minBusyRequests leaves the connections above this rate to the kernel's backlog.
-	overloadConnectionsPerCoreSecond = 1000
-	minBusyRequests                  = 32
 )
 
 // requestClass separates reads from writes, so that a bucket without a write quorum stays readable.
@@ -41,15 +34,13 @@ type requestClass struct {
 // admission orders the requests of a busy gateway.
 type admission struct {
 	requests, copies requestQueue
-	connections      *rate.Limiter
 }
 
 func newAdmission() *admission {
 	coreCount := runtime.GOMAXPROCS(0)
 	return &admission{
-		requests:    newRequestQueue(min(coreCount*activeRequestsPerCore, maxActiveRequests), maxActiveBucketRequests, admissionLease),
-		copies:      newRequestQueue(math.MaxInt, maxActiveBucketCopies, 0),
-		connections: rate.NewLimiter(rate.Limit(coreCount*overloadConnectionsPerCoreSecond), coreCount*minBusyRequests),
+		requests: newRequestQueue(min(coreCount*activeRequestsPerCore, maxActiveRequests), maxActiveBucketRequests, admissionLease),
+		copies:   newRequestQueue(math.MaxInt, maxActiveBucketCopies, 0),
 	}
 }
 
@@ -96,17 +87,10 @@ func (a *admission) runCopy(r *request, sourceBucket string, copyFile func() (cl
 func (a *admission) admitRequest(r *request, bucket string) (*limiter.Ticket, error) {
 	ticket, err := a.requests.waitForTurn(r, bucket, r.startTime)
 	// A write proceeds without its client: see checkCaller.
-	if err == nil && !r.isWrite() && time.Since(r.startTime) > admissionLease && r.HasPeerClosed() {
+	if err == nil && !r.isWrite() && time.Since(r.startTime) > minAbandonedAge && r.HasPeerClosed() {
 		a.requests.RecordAbandonment(ticket)
 		a.requests.Release(ticket)
 		return nil, errSlowDown
 	}
 	return ticket, err
-}
-
-// delayConnection precedes each accept.
-func (a *admission) delayConnection() {
-	if load := a.requests.GetLoad(); load.IsOverloaded && load.UsedCost >= minBusyRequests {
-		time.Sleep(a.connections.Reserve().Delay())
-	}
 }

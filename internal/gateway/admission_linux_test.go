@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/base/limiter"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/gateway/http1"
@@ -79,24 +78,4 @@ func TestOnlyAReadIsDroppedOnceItsClientHasLeft(t *testing.T) {
 		require.NoError(t, connection.Close())
 		require.ErrorIs(t, <-result, expectedErr)
 	}
-}
-
-func TestConnectionsArePacedOnlyWhileTheGatewayIsOverloadedAndBusy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission()
-		measureAccepts := func() time.Duration {
-			startTime := time.Now()
-			for range 2 * a.connections.Burst() {
-				a.delayConnection()
-			}
-			return time.Since(startTime)
-		}
-		ticket := &limiter.Ticket{Cost: minBusyRequests}
-		require.True(t, a.requests.Admit(requestClass{}, ticket))
-		require.Zero(t, measureAccepts())
-		a.requests.RecordAbandonment(ticket)
-		require.Positive(t, measureAccepts())
-		a.requests.Release(ticket)
-		require.Zero(t, measureAccepts())
-	})
 }

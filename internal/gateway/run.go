@@ -71,7 +71,6 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	server := http1.Config{
 		Handler: s3Handler.serveHTTP, MaxConnections: maxConnections, StallTimeout: stallTimeout, IdleTimeout: idleTimeout,
 		ShutdownDelay: config.ShutdownDelay, ShutdownTimeout: 2 * stallTimeout, Logger: config.Logger,
-		DelayAccept:       s3Handler.admission.delayConnection,
 		AddRefusalHeaders: func(response *http1.Response) { addCommonHeaders(response) },
 	}
 	defer s3Handler.failures.flushOmittedIDs()
@@ -98,7 +97,7 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 		runReports(reportContext, s3Handler.control, s3Handler.engine.GetNodePool(), s3Handler.metrics.certificate)
 		time.AfterFunc(config.ShutdownDelay, func() { s3Handler.control.SetGatewayReport(nil) })
 	})
-	return http1.Serve(ctx, listener, server)
+	return http1.Serve(ctx, newPacedListener(listener, s3Handler.admission.requests.GetLoad), server)
 }
 
 func joinAndServe(ctx context.Context, config *Config, forwardListener net.Listener) error {

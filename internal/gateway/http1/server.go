@@ -23,14 +23,12 @@ import (
 // ctx ends with the connection, not with the request, and a disconnect shows only in a read, a write or Request.HasPeerClosed.
 type Handler func(ctx context.Context, request *Request, response *Response)
 
-// Config configures Serve. Only AddRefusalHeaders, DelayAccept, TLS and ShutdownDelay may be zero.
+// Config configures Serve. Only AddRefusalHeaders, TLS and ShutdownDelay may be zero.
 type Config struct {
 	Handler Handler
 	// AddRefusalHeaders prepares the response to a request that is too malformed for Handler.
 	AddRefusalHeaders func(*Response)
 	TLS               *tls.Config
-	// DelayAccept runs between two accepts, and may block.
-	DelayAccept func()
 	// MaxConnections is the count beyond which new connections are closed.
 	MaxConnections int
 	// StallTimeout bounds a TLS handshake, a whole request header, and the transfer of each 256 KiB of a body.
@@ -73,12 +71,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		time.AfterFunc(s.ShutdownDelay, func() { listener.Close() })
 	})
 	err := netio.AcceptConnections(listener,
-		func(socket net.Conn) {
-			s.startConnection(lifetime, socket)
-			if s.DelayAccept != nil {
-				s.DelayAccept()
-			}
-		},
+		func(socket net.Conn) { s.startConnection(lifetime, socket) },
 		func(err error) { s.logWarning("cannot accept a connection", "error", err) })
 	if stop() {
 		return fmt.Errorf("accept a connection: %w", err)
