@@ -19,7 +19,7 @@ const (
 func newAllocationCommand() *cobra.Command {
 	return newParentCommand("allocation", "Manage allocations (S3 buckets)",
 		&cobra.Command{Use: "create NAME", Short: "Create an allocation", Args: cobra.ExactArgs(1), RunE: createAllocation},
-		&cobra.Command{Use: "list", Short: "List the allocations that the key may use", Args: cobra.NoArgs, RunE: listAllocations},
+		newAllocationListCommand(),
 		&cobra.Command{
 			Use: "inspect NAME", Short: "Ask each member for its version and history hash", Args: cobra.ExactArgs(1),
 			ValidArgsFunction: completeAllocation, RunE: inspectAllocation,

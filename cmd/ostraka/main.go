@@ -62,7 +62,7 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 		"client configuration `file` (default $"+configVariable+", else that of the default dev cluster)")
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
 
-	addCommandGroup(root, "Files", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(),
+	addCommandGroup(root, "Files", newPutCommand(), newGetCommand(), newListCommand(), newDiskUsageCommand(), newStatCommand(),
 		newRemoveCommand(), newMoveCommand(), newCopyCommand(), newLogCommand(), newRestoreCommand(), newMountCommand(), newLocksCommand())
 	addCommandGroup(root, "Snapshots and changes", newSnapshotCommand(), newDiffCommand(), newWatchCommand())
 	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newStatusCommand(),

@@ -126,6 +126,8 @@ test("nodes that are down show in the map, the redundancy and the histories", as
   await page.getByRole("img", { name: "node-2: down" }).focus();
   await waitForText("#node-detail", "node-2: down");
   await waitForText("#figures", /Disk use.*on the nodes that are up/);
+  await waitForText("#fullest-nodes", /^NodeFillUsedFreenode-\d/);
+  await waitForText("#largest-allocations", /^AllocationFilesSizeEarlier versions/);
   await page.getByLabel("Color the nodes by").selectOption("Disk use");
   await waitForText("#map-legend", "< 50%: 8");
   await saveScreenshot("degraded");

@@ -42,6 +42,7 @@ type Client struct {
 	view atomic.Pointer[mapView]
 	// isLowOnSpace and isDiskHung are false except in a node.
 	isLowOnSpace, isDiskHung atomic.Bool
+	spaceReport              atomic.Pointer[SpaceReport]
 	// gatewayReport is nil except in a gateway.
 	gatewayReport atomic.Pointer[GatewayReport]
 	// deltaMutex serializes applyDelta, and guards historyPosition, which is that of the last applied delta.

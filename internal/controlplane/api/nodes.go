@@ -22,6 +22,9 @@ type NodeInfo struct {
 	IncomingGroups int `json:"incoming_groups"`
 	// FormerGroups counts the groups that it has left, and whose fragments it must still keep.
 	FormerGroups int `json:"former_groups"`
+	// UsedBytes and AvailableBytes are from the node's last heartbeat to the leader, and are 0 without one.
+	UsedBytes      int64 `json:"used_bytes"`
+	AvailableBytes int64 `json:"available_bytes"`
 }
 
 // IsEmpty reports whether no group needs the node.

@@ -30,7 +30,6 @@ type Overview struct {
 // NodeOverview is one node of an Overview. Status has its liveness, and Repair its backlog.
 type NodeOverview struct {
 	NodeInfo
-	UsedBytes    int64           `json:"used_bytes"`
 	WriteLatency latency.Summary `json:"write_latency"`
 	// HasFinding is set if the node is the subject of a finding that is no notice, even one that Status does not list.
 	HasFinding bool `json:"has_finding,omitempty"`

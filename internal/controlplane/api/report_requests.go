@@ -30,7 +30,7 @@ func (c *Client) AnswerReportRequests(collectReport func(*ReportRequest) NodeRep
 
 func (c *Client) sendHeartbeat() error {
 	heartbeat := c.newMapRequest()
-	heartbeat.ReportRound = c.reportRound.Load()
+	heartbeat.ReportRound, heartbeat.Space = c.reportRound.Load(), c.spaceReport.Load()
 	delta, err := call(c.lifetime, c.transport, HeartbeatEndpoint, heartbeat)
 	if err != nil {
 		return err

@@ -23,6 +23,8 @@ type ReportRequest struct {
 	IncludesTails bool `json:"includes_tails,omitempty"`
 	// SyncsRecords makes the node write its RecoveryRecord before the sync of the report.
 	SyncsRecords bool `json:"syncs_records,omitempty"`
+	// UsageGroups asks for NodeReport.Usage of these groups, and for nothing else.
+	UsageGroups []cluster.GroupID `json:"usage_groups,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.
@@ -105,6 +107,8 @@ type NodeReport struct {
 	Probes []Probe `json:"probes,omitempty"`
 	// UnknownGroups has the groups whose data the node keeps, because nothing shows it to be dispensable.
 	UnknownGroups []cluster.GroupID `json:"unknown_groups,omitempty"`
+	// Usage answers ReportRequest.UsageGroups.
+	Usage map[cluster.GroupID]GroupUsage `json:"usage,omitempty"`
 	// Findings has what only this node can know, such as the state of its disk.
 	Findings []Finding `json:"findings,omitempty"`
 }

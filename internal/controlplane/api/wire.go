@@ -133,6 +133,8 @@ type MapRequest struct {
 	ReportRound uint64 `json:"report_round,omitempty"`
 	// IsLowOnSpace is set by a node that refuses writes that add data.
 	IsLowOnSpace bool `json:"is_low_on_space,omitempty"`
+	// Space is set by a node once it has opened its store.
+	Space *SpaceReport `json:"space,omitempty"`
 	// IsDiskHung is set by a node whose disk has stopped completing writes.
 	IsDiskHung bool `json:"is_disk_hung,omitempty"`
 	// Latencies is set in the heartbeat of a process that was not idle.

@@ -14,6 +14,7 @@ import (
 const (
 	maxSignInBytes  = 1 << 10
 	suggestionCount = 20
+	rankedCount     = 10
 )
 
 // signIn exchanges an admin key for a token. The page sends that in a header and not
@@ -67,6 +68,10 @@ func getOverview(s *session, r *http.Request) (any, error) { return s.control.Ge
 
 func listAllocations(s *session, r *http.Request) (any, error) {
 	return s.control.ListAllocations(r.Context(), api.AllocationQuery{Prefix: r.FormValue("prefix"), Limit: suggestionCount})
+}
+
+func listLargestAllocations(s *session, r *http.Request) (any, error) {
+	return s.control.ListUsage(r.Context(), api.UsageQuery{Limit: rankedCount})
 }
 
 func compareHistories(s *session, r *http.Request) (any, error) {

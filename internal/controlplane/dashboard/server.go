@@ -108,6 +108,7 @@ func (s *Server) newHandler() http.Handler {
 	mux.HandleFunc("DELETE /api/session", s.signOut)
 	mux.Handle("GET /api/overview", s.requireSession(getOverview))
 	mux.Handle("GET /api/allocations", s.requireSession(listAllocations))
+	mux.Handle("GET /api/usage", s.requireSession(listLargestAllocations))
 	mux.Handle("GET /api/histories", s.requireSession(compareHistories))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()

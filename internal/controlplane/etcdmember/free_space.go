@@ -46,7 +46,7 @@ func countUsableBytes(status *syscall.Statfs_t) int64 {
 	if status.Files > 0 && status.Ffree < minFreeInodeCount {
 		return 0
 	}
-	return int64(status.Bavail * uint64(status.Frsize))
+	return int64(status.Bavail * getBlockSize(status))
 }
 
 // waitForFreeSpace requires the lock of the data directory.

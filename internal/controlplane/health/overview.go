@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -10,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/placement"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
@@ -23,6 +25,9 @@ const (
 type overviewState struct {
 	// heartbeats maps a process to its last receivedHeartbeat.
 	heartbeats sync.Map
+	// spaceReports maps a node's process to its last *api.SpaceReport.
+	spaceReports sync.Map
+	usage        atomic.Pointer[placement.Usage]
 
 	// mutex is held during a health check, so that concurrent requests share it.
 	mutex    sync.Mutex
@@ -37,6 +42,9 @@ type receivedHeartbeat struct {
 
 func (o *overviewState) RecordHeartbeat(p state.Process, request *api.MapRequest) {
 	o.heartbeats.Store(p, receivedHeartbeat{request, time.Now().Add(HeartbeatTimeout)})
+	if request.Space != nil {
+		o.spaceReports.Store(p, request.Space)
+	}
 }
 
 // getHeartbeat returns an empty request if the process has sent none recently.
@@ -99,7 +107,8 @@ func (m *Monitor) buildOverview(ctx context.Context) (*api.Overview, error) {
 		node := api.NodeOverview{NodeInfo: info, HasFinding: hasFinding["node "+info.Name]}
 		if report := evidence.First.Reports[info.ID].NodeReport; report != nil {
 			rates := m.Overview.getHeartbeat(state.Process{Role: security.RoleNode, ID: uint32(info.ID)}).Latencies[api.NodeWriteLatency]
-			node.UsedBytes, node.WriteLatency, total = report.UsedBytes, rates.Summarize(), total.AddRates(rates)
+			node.UsedBytes, node.AvailableBytes = report.UsedBytes, report.AvailableBytes
+			node.WriteLatency, total = rates.Summarize(), total.AddRates(rates)
 		}
 		overview.Nodes = append(overview.Nodes, node)
 	}

@@ -73,3 +73,18 @@ func TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked(t *testing.T) {
 	waits.Reachability.FailuresByGateway = map[string]map[cluster.NodeID]bool{"g0": {11: true, 12: true, 13: true, 14: true, 15: true}}
 	require.Equal(t, "a spare node is reachable", waits.findSpareWait(evidence.Group, evidence.Summarize()).cause)
 }
+
+func TestHandoverDoesNotStopTheSeventhMemberWithSpace(t *testing.T) {
+	for lowOnSpace, expectsHandover := range map[cluster.SlotSet]bool{0b11: true, 0b111: false, 0b1111: true, 1<<movedSlot | 0b11: true} {
+		step, evidence := newMoveStep(api.CopyReport{IsReady: true})
+		evidence.LowOnSpace = lowOnSpace
+		require.Equal(t, expectsHandover, new(step.planGroup()).IsHandingOver(), "lowOnSpace=%b", lowOnSpace)
+	}
+}
+
+func TestFullMemberMovesBeforeTheSeventhMemberWithSpaceIsDrained(t *testing.T) {
+	step, evidence := newMoveStep(api.CopyReport{IsReady: true})
+	evidence.LowOnSpace, step.View.Nodes[predecessorID].State = 0b1110, cluster.NodeDraining
+	require.Zero(t, step.planGroup().Incoming)
+	require.Equal(t, cluster.Slot(1), step.planGroup().Incoming.Slot)
+}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -95,7 +96,7 @@ func (s *Step) cancelCopy(group *cluster.Group) {
 // advanceMove begins the handover of a slot once it is copied, or else starts to copy the slot of a draining member.
 func (s *Step) advanceMove(group *cluster.Group, evidence *health.GroupEvidence, summary health.GroupSummary) {
 	if group.Incoming.Node == 0 {
-		s.startDrainCopy(group, summary.Complete)
+		s.startDrainCopy(group, evidence, summary)
 		s.startCopyOfStalledMember(group, evidence, summary.Complete)
 		return
 	}
@@ -108,6 +109,9 @@ func (s *Step) advanceMove(group *cluster.Group, evidence *health.GroupEvidence,
 		if s.View.SelectSlots(group, isDraining) != 0 && !isDraining(predecessor) {
 			s.cancelCopy(group)
 		}
+	case isNeededForSaves(group.Incoming.Slot, evidence, summary):
+		// A group moves one slot at a time, and a full member must move first.
+		s.cancelCopy(group)
 	case isReady && countOtherVoters(group, summary) >= minVotersForMove:
 		group.BeginHandover()
 		s.addEvent("began the handover of a slot", group, group.Incoming)
@@ -133,13 +137,19 @@ func mustKeepPredecessor(t *state.Topology, group *cluster.Group, evidence *heal
 	return hasLostDisk && isCopyIncomplete
 }
 
+// isNeededForSaves reports whether the member of slot is one of exactly WriteQuorum voters with space, beside some without.
+func isNeededForSaves(slot cluster.Slot, evidence *health.GroupEvidence, summary health.GroupSummary) bool {
+	writable := summary.Voting &^ evidence.LowOnSpace
+	return writable != summary.Voting && writable.Has(slot) && writable.Count() == cluster.WriteQuorum
+}
+
 func countOtherVoters(group *cluster.Group, summary health.GroupSummary) int {
 	summary.Voting.Remove(group.Incoming.Slot)
 	return summary.Voting.Count()
 }
 
 // startDrainCopy leaves any spare node to a failed member that still awaits its replacement.
-func (s *Step) startDrainCopy(group *cluster.Group, complete cluster.SlotSet) {
+func (s *Step) startDrainCopy(group *cluster.Group, evidence *health.GroupEvidence, summary health.GroupSummary) {
 	draining := s.View.SelectSlots(group, isDraining)
 	if draining == 0 || s.View.SelectSlots(group, s.isFailed) != 0 {
 		return
@@ -149,10 +159,14 @@ func (s *Step) startDrainCopy(group *cluster.Group, complete cluster.SlotSet) {
 		draining = up
 	}
 	slot := slices.Collect(draining.All())[0]
+	if isNeededForSaves(slot, evidence, summary) {
+		full := summary.Voting & evidence.LowOnSpace
+		slot = slices.Collect(cmp.Or(full&draining, full).All())[0]
+	}
 	if target, isFound := s.getPlanner().PlanDrain(group.ID, slot); isFound {
 		s.startCopy(group, cluster.SlotHolder{Node: target, Slot: slot})
 	} else {
-		s.releaseFormerAsSpare(group, complete)
+		s.releaseFormerAsSpare(group, summary.Complete)
 	}
 }
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -19,6 +20,8 @@ type Step struct {
 	Seed     uint64
 	View     *state.Topology
 	Evidence *health.Check
+	// Usage may be nil.
+	Usage *placement.Usage
 	// Failed marks the nodes that are removed or past the timeout, and settled those that may take slots for balance.
 	Failed, settled map[cluster.NodeID]bool
 	// Unreachable marks the incoming nodes that must not take over a slot, because clients could not use them.
@@ -69,7 +72,7 @@ func (s *Step) ListUnsettledGroups() (groups []*cluster.Group) {
 // Plan fills Updated and Events.
 func (s *Step) Plan() {
 	s.Updated, s.recreated, s.Events, s.planner = map[cluster.GroupID]*cluster.Group{}, map[cluster.GroupID]bool{}, nil, nil
-	for _, id := range slices.Sorted(maps.Keys(s.Evidence.Groups)) {
+	for _, id := range s.listGroupsBySize() {
 		evidence := s.Evidence.Groups[id]
 		group, summary := *evidence.Group, evidence.Summarize()
 		group.Joining &^= summary.Voting
@@ -96,10 +99,21 @@ func (s *Step) Plan() {
 		if s.Updated[move.Group] != nil {
 			continue
 		}
+		if evidence := s.Evidence.Groups[move.Group]; evidence != nil && isNeededForSaves(move.Target.Slot, evidence, evidence.Summarize()) {
+			continue
+		}
 		group := *s.View.Groups[move.Group]
 		s.startCopy(&group, move.Target)
 		s.Updated[move.Group] = &group
 	}
+}
+
+// listGroupsBySize returns the groups with evidence. The largest choose their nodes first, and the others then fill the gaps.
+func (s *Step) listGroupsBySize() []cluster.GroupID {
+	slotBytes := cmp.Or(s.Usage, &placement.Usage{}).SlotBytes
+	return slices.SortedFunc(maps.Keys(s.Evidence.Groups), func(a, b cluster.GroupID) int {
+		return cmp.Or(cmp.Compare(slotBytes[b], slotBytes[a]), cmp.Compare(a, b))
+	})
 }
 
 // releaseFormerMembers keeps them until all ten members are complete. One that is to leave
@@ -183,6 +197,8 @@ func (s *Step) getPlanner() *placement.Planner {
 		s.planner = state.NewPlanner(maps.Values(s.View.Nodes), maps.Values(s.View.Groups), func(id cluster.GroupID) int {
 			return s.View.AllocationCounts[id]
 		}, rand.New(rand.NewPCG(s.Seed, 0)))
+		s.planner.SetUsage(s.Usage)
+		s.planner.SetFailedNodes(s.Failed)
 		s.planner.RestrictTargets(s.Ineligible.Volatile, s.Ineligible.LowOnSpace)
 	}
 	return s.planner

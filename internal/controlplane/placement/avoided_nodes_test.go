@@ -28,16 +28,21 @@ func TestOneFurtherGroupIsFormedIfNoneIsWritable(t *testing.T) {
 	require.Equal(t, first, second)
 }
 
-func TestKnownBugSpreadOutranksAWriteQuorum(t *testing.T) {
-	c := newTestCluster(t)
-	c.addNodes(20, 10, 1000)
-	planner, avoided := c.newPlanner(), map[cluster.NodeID]bool{}
-	for _, node := range c.nodes[10:] {
-		avoided[node.ID] = true
+func TestWriteQuorumOutranksTheSpread(t *testing.T) {
+	for _, earlierCount := range []int{0, 200} {
+		c := newTestCluster(t)
+		c.addNodes(20, 10, 1000)
+		c.placeAllocations(earlierCount)
+		planner, avoided := c.newPlanner(), map[cluster.NodeID]bool{}
+		for _, node := range c.nodes[10:] {
+			avoided[node.ID] = true
+		}
+		planner.AvoidNodes(avoided)
+		for range 20 {
+			id, _, err := planner.PlaceAllocation()
+			require.NoError(t, err)
+			require.Equal(t, maxDownCount, planner.groups[id].members.countDown())
+		}
+		require.Len(t, planner.groups, len(c.groups)+1, "only one group has the worse spread")
 	}
-	planner.AvoidNodes(avoided)
-	id, _, err := planner.PlaceAllocation()
-	require.NoError(t, err)
-	require.Equal(t, 5, planner.groups[id].members.countDown(), "the bug no longer shows: remove the known issue")
-	t.Skip("known bug: a new allocation gets 5 unusable members of one failure domain, although the other has 10 usable nodes")
 }

@@ -10,10 +10,13 @@ import (
 // peerLimit is six disjoint sets of peers. It leaves room below 60 for nodes that join later.
 const peerLimit = 6 * (cluster.MemberCount - 1)
 
+// maxDownCount members of a writable group may be down.
+const maxDownCount = cluster.MemberCount - cluster.WriteQuorum
+
 // formGroup returns the members of a new group for the least loaded node that can still have one.
 func (p *Planner) formGroup() (members, bool) {
 	if len(p.groups) == 0 {
-		return p.selectMembers(nil, p.nodes, compareGroupLoads), true
+		return p.selectWritableMembers(compareGroupLoads), true
 	}
 	for len(p.seeds) > 0 {
 		shuffle(p.random, p.seeds)
@@ -28,22 +31,33 @@ func (p *Planner) formGroup() (members, bool) {
 
 // formWritableGroup exceeds the limits on groups and peers if no group has a write quorum, and a new one would.
 func (p *Planner) formWritableGroup() (members, bool) {
-	const maxDownCount = cluster.MemberCount - cluster.WriteQuorum
 	if p.minDownCount <= maxDownCount || len(p.nodes) < cluster.MemberCount {
 		return members{}, false
 	}
-	selected := p.selectMembers(nil, p.nodes, comparePeerCounts)
+	selected := p.selectWritableMembers(comparePeerCounts)
 	return selected, selected.countDown() <= maxDownCount
 }
 
+// selectWritableMembers gives up as much of the spread over failure domains as a write quorum needs. Rebalancing restores it later.
+func (p *Planner) selectWritableMembers(compare func(a, b *node, selected []*node) int) members {
+	spread := p.selectMembers(nil, p.nodes, compare)
+	available := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.isAvailable() })
+	if spread.countDown() <= maxDownCount || len(available) < cluster.WriteQuorum {
+		return spread
+	}
+	down := slices.DeleteFunc(spread[:], (*node).isAvailable)
+	return p.selectMembers(nil, append(available, down[:maxDownCount]...), compare)
+}
+
 func (p *Planner) formGroupWith(seed *node) (members, bool) {
-	if seed.getGroupLoad() >= 1 {
+	if seed.getGroupLoad() >= 1 || seed.isOverloaded {
 		return members{}, false
 	}
 	// The fallback may use every node, so it shows the best possible spread over failure domains.
 	fallback := p.selectMembers(seed, p.nodes, comparePeerCounts)
 	isUsable := func(m members) bool {
-		return m.countDomainPairs() <= fallback.countDomainPairs() && m.countDown() <= p.minDownCount
+		return m.countDomainPairs() <= fallback.countDomainPairs() && m.countDown() <= p.minDownCount &&
+			m.countOverloaded() <= fallback.countOverloaded()
 	}
 	if eligible := p.listNodesBelowPeerLimit(); len(eligible) >= cluster.MemberCount && slices.Contains(eligible, seed) {
 		if fresh := p.selectMembers(seed, eligible, compareGroupLoads); isUsable(fresh) && fresh.isBelowTarget() {
@@ -109,23 +123,38 @@ func compareFalseFirst(a, b bool) int {
 }
 
 func compareGroupLoads(a, b *node, _ []*node) int {
-	return cmp.Compare(a.getGroupLoad(), b.getGroupLoad())
+	return cmp.Or(compareFalseFirst(a.isOverloaded, b.isOverloaded), cmp.Compare(a.getGroupLoad(), b.getGroupLoad()))
 }
 
 func comparePeerCounts(a, b *node, selected []*node) int {
-	return cmp.Or(compareFalseFirst(a.isFull(), b.isFull()), cmp.Compare(a.countExcessPeers(selected), b.countExcessPeers(selected)),
-		compareGroupLoads(a, b, nil))
+	return cmp.Or(compareFalseFirst(a.isOverloaded, b.isOverloaded), compareFalseFirst(a.isFull(), b.isFull()),
+		cmp.Compare(a.countExcessPeers(selected), b.countExcessPeers(selected)), compareGroupLoads(a, b, nil))
 }
 
 // countExcessPeers returns by how much a group with selected would take the node past peerLimit.
 func (n *node) countExcessPeers(selected []*node) int {
-	excess := len(n.peers) + len(selected) - peerLimit
-	for index := 0; index < len(selected) && excess > 0; index++ {
-		if _, isPeer := n.peers[selected[index]]; isPeer {
-			excess--
+	if len(n.peers)+len(selected) <= peerLimit {
+		return 0
+	}
+	return max(len(n.peers)+n.countNewPeers(selected)-peerLimit, 0)
+}
+
+func (n *node) countNewPeers(selected []*node) (count int) {
+	for _, other := range selected {
+		if _, isPeer := n.peers[other]; !isPeer {
+			count++
 		}
 	}
-	return max(excess, 0)
+	return count
+}
+
+func (m *members) countOverloaded() (count int) {
+	for _, member := range m {
+		if member.isOverloaded {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *node) isFull() bool { return len(n.groups) >= maxGroupCount }

@@ -17,6 +17,7 @@ type movingCluster struct {
 	nodes            []cluster.Node
 	groups           map[cluster.GroupID]*cluster.Group
 	allocationCounts map[cluster.GroupID]int
+	usage            *Usage
 }
 
 func newMovingCluster(t *testing.T, nodeCount, domainCount, allocationCount int) *movingCluster {
@@ -42,9 +43,11 @@ func (c *movingCluster) addNode(domain string, capacity int64) {
 }
 
 func (c *movingCluster) newPlanner() *Planner {
-	return NewPlanner(c.nodes, slices.Collect(maps.Values(c.groups)), func(id cluster.GroupID) int {
+	planner := NewPlanner(c.nodes, slices.Collect(maps.Values(c.groups)), func(id cluster.GroupID) int {
 		return c.allocationCounts[id]
 	}, rand.New(rand.NewPCG(1, 2)))
+	planner.SetUsage(c.usage)
+	return planner
 }
 
 func (c *movingCluster) rebalance(t *testing.T) (all []Move) {
@@ -77,7 +80,7 @@ func TestNewNodesTakeTheirShareWithMinimalMovement(t *testing.T) {
 			addedSlotCount, maxPeerCount := 0, 0
 			var shares []float64
 			for _, n := range planner.nodes {
-				shares, maxPeerCount = append(shares, n.getLoad(0)/planner.getFairLoad()), max(maxPeerCount, len(n.peers))
+				shares, maxPeerCount = append(shares, planner.getLoad(n, size{})/planner.fairLoad), max(maxPeerCount, len(n.peers))
 				if int(n.ID) > test.nodeCount {
 					addedSlotCount += len(n.groups)
 				}

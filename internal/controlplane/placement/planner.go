@@ -3,7 +3,7 @@
 //
 // Groups are formed on demand, at most one for each new allocation, so a cluster
 // whose nodes register gradually never commits all its groups to the first ten.
-// journal/placement.md has the alternatives and the measurements.
+// journal/placement.md and journal/placement-by-bytes.md have the alternatives and the measurements.
 package placement
 
 import (
@@ -33,11 +33,16 @@ type node struct {
 	cluster.Node
 	domainIndex int
 	// weight is the capacity relative to the mean.
-	weight          float64
-	groups          []*group
-	peers           map[*node]struct{}
-	dataSlotCount   int
-	allocationCount int
+	weight        float64
+	groups        []*group
+	peers         map[*node]struct{}
+	dataSlotCount int
+	// size includes the incomingGroups, whose slots the node is copying or rebuilding.
+	size
+	incomingGroups []*group
+	usableBytes    int64
+	// isOverloaded dates from the last updateMeans. SetFailedNodes sets isFailed.
+	isOverloaded, isFailed bool
 	// RestrictTargets sets these.
 	isExcluded, isLowOnSpace bool
 	// AvoidNodes sets this.
@@ -47,9 +52,9 @@ type node struct {
 type members [cluster.MemberCount]*node
 
 type group struct {
-	id              cluster.GroupID
-	members         members
-	allocationCount int
+	id      cluster.GroupID
+	members members
+	size
 	// maxDomainCount is the most members in one failure domain. Only PlanRebalancing sets it.
 	maxDomainCount int
 	// stored is nil for a group that this Planner formed.
@@ -73,6 +78,9 @@ type Planner struct {
 	minDownCount int
 	// avoided is the last argument of AvoidNodes.
 	avoided map[cluster.NodeID]bool
+	// usage is the last argument of SetUsage.
+	usage *Usage
+	means
 }
 
 // NewPlanner requires that nodes has every member of groups, and that capacities are positive.
@@ -90,8 +98,14 @@ func NewPlanner(nodes []cluster.Node, groups []*cluster.Group, countAllocations 
 		}
 		added := p.addGroup(existing.ID, groupMembers)
 		added.stored = existing
-		added.addAllocations(countAllocations(existing.ID))
+		added.addSize(size{allocationCount: countAllocations(existing.ID)})
+		for slot, member := range groupMembers {
+			if existing.Joining.Has(cluster.Slot(slot)) || member.ID == existing.Incoming.Node {
+				member.incomingGroups = append(member.incomingGroups, added)
+			}
+		}
 	}
+	p.updateMeans()
 	return p
 }
 
@@ -104,7 +118,7 @@ func (p *Planner) addNodes(nodes []cluster.Node) {
 			domainIndexes[entry.FailureDomain] = len(domainIndexes)
 		}
 		added := &node{Node: entry, domainIndex: domainIndexes[entry.FailureDomain], peers: map[*node]struct{}{}, weight: 1}
-		p.nodesByID[entry.ID] = added
+		p.nodesByID[entry.ID], added.usableBytes = added, max(entry.CapacityBytes, 1)
 		if entry.State == cluster.NodeActive {
 			p.nodes = append(p.nodes, added)
 			totalCapacity += float64(entry.CapacityBytes)
@@ -145,7 +159,7 @@ func (p *Planner) PlaceAllocation() (cluster.GroupID, *cluster.Group, error) {
 	}
 	if groupMembers, isFormed := p.formGroup(); isFormed {
 		formed := p.addGroup(p.lastGroupID+1, p.assignSlots(groupMembers))
-		formed.addAllocations(1)
+		formed.addSize(size{allocationCount: 1})
 		stored := &cluster.Group{ID: formed.id, Epoch: 1}
 		for slot, member := range formed.members {
 			stored.Members[slot] = cluster.Member{Node: member.ID, JoinEpoch: 1}
@@ -155,16 +169,18 @@ func (p *Planner) PlaceAllocation() (cluster.GroupID, *cluster.Group, error) {
 	var best *group
 	for range choiceCount {
 		candidate := p.candidates[p.random.IntN(len(p.candidates))]
-		if best == nil || candidate.getAllocationLoad() < best.getAllocationLoad() {
+		if best == nil || p.compareGroups(candidate, best) < 0 {
 			best = candidate
 		}
 	}
-	best.addAllocations(1)
+	best.addSize(size{allocationCount: 1})
 	return best.id, nil, nil
 }
 
 // RemoveAllocation records that an allocation of the group was deleted.
-func (p *Planner) RemoveAllocation(id cluster.GroupID) { p.groups[id].addAllocations(-1) }
+func (p *Planner) RemoveAllocation(id cluster.GroupID) {
+	p.groups[id].addSize(size{allocationCount: -1})
+}
 
 func (p *Planner) addGroup(id cluster.GroupID, groupMembers members) *group {
 	added := &group{id: id, members: groupMembers}
@@ -204,18 +220,16 @@ func (p *Planner) assignSlots(groupMembers members) members {
 	return groupMembers
 }
 
-func (g *group) addAllocations(count int) {
-	g.allocationCount += count
-	for _, member := range g.members {
-		member.allocationCount += count
+// compareGroups orders by the most overloaded member, which is the first to refuse saves, and then by the load of all members.
+func (p *Planner) compareGroups(a, b *group) int {
+	var excessFills, loads [2]float64
+	for index, g := range []*group{a, b} {
+		for _, member := range g.members {
+			excessFills[index] = max(excessFills[index], p.getExcessFill(member, size{}))
+			loads[index] += p.getLoad(member, size{})
+		}
 	}
-}
-
-func (g *group) getAllocationLoad() (load float64) {
-	for _, member := range g.members {
-		load += float64(member.allocationCount) / member.weight
-	}
-	return load
+	return cmp.Or(cmp.Compare(excessFills[0], excessFills[1]), cmp.Compare(loads[0], loads[1]))
 }
 
 func (n *node) isAvailable() bool { return n.Up && n.State == cluster.NodeActive && !n.isAvoided }

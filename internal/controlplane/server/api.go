@@ -64,7 +64,8 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)
 	addRoute(c, mux, api.UpdateGrantsEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.updateGrants))
 	addRoute(c, mux, api.RevokeKeyEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.revokeKey))
-	addRoute(c, mux, api.ListNodesEndpoint, admins, linearizable, c.listNodes)
+	addRoute(c, mux, api.ListNodesEndpoint, admins, leaderOnly, c.listNodes)
+	addRoute(c, mux, api.UsageEndpoint, admins|users, leaderOnly, c.listUsage)
 	addRoute(c, mux, api.DrainNodeEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.drainNode))
 	addRoute(c, mux, api.RemoveNodeEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.removeNode))
 	addRoute(c, mux, api.ListGatewaysEndpoint, admins, linearizable, c.listGateways)
@@ -93,7 +94,7 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint ap
 	bodyLimit := int64(maxRequestBytes)
 	if allowed&anonymous != 0 {
 		bodyLimit = maxAnonymousRequestBytes
-	} else if allowed == nodes {
+	} else if allowed == nodes || endpoint.Path == api.SubmitReportEndpoint.Path {
 		bodyLimit = maxNodeRequestBytes
 	}
 	mux.HandleFunc("POST "+endpoint.Path, func(w http.ResponseWriter, r *http.Request) {

@@ -21,7 +21,7 @@ func (c *controller) createAllocation(ctx context.Context, _ caller, request *ap
 	}
 	fullNodes := c.health.ListAvoidedNodes()
 	allocation, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.Allocation, error) {
-		t.FullNodes = fullNodes
+		t.FullNodes, t.Usage = fullNodes, c.health.Overview.GetUsage()
 		return membership.CreateAllocation(t, request)
 	})
 	if err != nil {

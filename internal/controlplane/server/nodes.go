@@ -16,7 +16,12 @@ import (
 )
 
 func (c *controller) listNodes(context.Context, caller, *api.Empty) (*[]api.NodeInfo, error) {
-	return etcdmember.ReadState(c.mirror, (*state.State).DescribeNodes), nil
+	infos := *etcdmember.ReadState(c.mirror, (*state.State).DescribeNodes)
+	for index := range infos {
+		report := c.health.Overview.GetSpaceReport(infos[index].ID)
+		infos[index].UsedBytes, infos[index].AvailableBytes = report.UsedBytes, report.AvailableBytes
+	}
+	return &infos, nil
 }
 
 func (c *controller) drainNode(ctx context.Context, _ caller, request *api.DrainRequest) (*api.Empty, error) {

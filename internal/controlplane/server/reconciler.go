@@ -11,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/health"
 	"github.com/picoleta/ostraka/internal/controlplane/membership"
+	"github.com/picoleta/ostraka/internal/controlplane/placement"
 	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
@@ -33,6 +34,8 @@ type reconciler struct {
 	timers *membership.Timers
 	// unreachable is that of the last step.
 	unreachable map[cluster.NodeID]bool
+	// plannedUsage is that of the last step that rebalanced.
+	plannedUsage *placement.Usage
 }
 
 func (c *controller) runReconciler(ctx context.Context) error {
@@ -63,11 +66,15 @@ func (c *controller) runReconciler(ctx context.Context) error {
 // reconcile takes one step for each group that needs one.
 func (r *reconciler) reconcile(ctx context.Context) error {
 	view, now := etcdmember.ReadState(r.mirror, (*state.State).CopyTopology), time.Now()
+	usage := r.health.Overview.UpdateUsage(view)
+	if r.plannedUsage.IsOutdatedBy(usage) {
+		r.timers.RequestPlan()
+	}
 	step := r.timers.BeginStep(view, now)
-	step.Seed = rand.Uint64()
+	step.Seed, step.Usage = rand.Uint64(), usage
 	r.failedNodes.Store(&step.Failed)
 	if step.ShouldRebalance {
-		step.Full = r.health.Overview.ListFullNodes()
+		step.Full, r.plannedUsage = r.health.Overview.ListFullNodes(), usage
 	}
 	groups := step.ListUnsettledGroups()
 	if len(groups) == 0 && !step.ShouldRebalance {

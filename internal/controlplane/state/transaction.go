@@ -30,6 +30,8 @@ type Transaction struct {
 	Planner *placement.Planner
 	// FullNodes are those that new allocations avoid. They include unreachable nodes.
 	FullNodes map[cluster.NodeID]bool
+	// Usage has the sizes by which new allocations are placed. It may be nil.
+	Usage *placement.Usage
 
 	Names       overlay[string, NameRecord]
 	Nodes       overlay[cluster.NodeID, cluster.Node]
@@ -175,6 +177,7 @@ func (t *Transaction) GetPlanner() *placement.Planner {
 		t.Planner = NewPlanner(t.Nodes.Scan(t.Base.Nodes), slices.Values(groups), t.Base.countAllocations, t.Random)
 		t.Planner.SkipGroupIDs(t.Header.LastGroupID)
 	}
+	t.Planner.SetUsage(t.Usage)
 	t.Planner.AvoidNodes(t.FullNodes)
 	return t.Planner
 }

@@ -49,6 +49,7 @@ type Entry struct {
 	MissingFragments uint64
 	HasTail          bool
 	IsInstalling     bool
+	Usage            Usage
 }
 
 // Summary is the part of a replica's state that repair acts on.
@@ -61,6 +62,7 @@ type Summary struct {
 	Coordinator  uint64
 	HasTail      bool
 	IsInstalling bool
+	Usage        Usage
 }
 
 // Summarize returns the Summary of a replica with this header.
@@ -70,7 +72,7 @@ func Summarize(header *replica.Header) Summary {
 	}
 	summary := Summary{
 		Committed: header.State.Head, StateDigest: header.State.Digest, MissingFragments: header.MissingFragments,
-		HasTail: len(header.TailWithoutFragments) > 0,
+		HasTail: len(header.TailWithoutFragments) > 0, Usage: summarizeUsage(&header.State),
 	}
 	if summary.HasTail {
 		summary.Coordinator = header.Promised.Coordinator
@@ -163,7 +165,7 @@ func (v *Inventory) UpdateEntry(allocation cluster.AllocationID, summary *Summar
 	} else if entry.Coordinator != summary.Coordinator {
 		entry.TakeoverTime = now
 	}
-	entry.Coordinator = summary.Coordinator
+	entry.Coordinator, entry.Usage = summary.Coordinator, summary.Usage
 	group.digests[bucket] ^= entry.Fingerprint ^ fingerprint
 	entry.Version, entry.StateDigest, entry.Fingerprint = summary.Committed.Version, summary.StateDigest, fingerprint
 	entry.HasTail, entry.MissingFragments, entry.IsInstalling = summary.HasTail, summary.MissingFragments, summary.IsInstalling

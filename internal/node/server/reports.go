@@ -38,6 +38,9 @@ func (s *server) reportPositions(ctx context.Context) {
 
 // collectReport describes only durable state: a commit counts as up to date once it is flushed.
 func (s *server) collectReport(request *api.ReportRequest) (report api.NodeReport) {
+	if len(request.UsageGroups) > 0 {
+		return api.NodeReport{Usage: s.listUsage(request.UsageGroups)}
+	}
 	probes := s.startProbes(request)
 	s.gate.run(func() {
 		isReady, filesErr := s.node.IsReady(), s.fileCheck.loadResult(s.disk.store.CheckFiles)

@@ -5,7 +5,8 @@
  * @typedef {{lagging_allocations: number, joining_allocations: number, missing_fragments: number}} Backlog
  * @typedef {Backlog & {paused: boolean, estimated_seconds: number | null, nodes: (Backlog & {node: string})[]}} Repair
  * @typedef {{name: string, address: string, failure_domain: string, state?: string, capacity_bytes: number, used_bytes: number,
- *   allocations: number, incoming_groups: number, write_latency: Latency, has_finding?: boolean}} StorageNode
+ *   available_bytes: number, allocations: number, incoming_groups: number, write_latency: Latency, has_finding?: boolean}} StorageNode
+ * @typedef {{name: string, files: number, bytes: number, retained_bytes: number}} AllocationUsage
  * @typedef {"healthy" | "degraded" | "unavailable"} Health
  * @typedef {{kind: string, severity: Health, subject: string, description: string, next_step: string}} Finding
  * @typedef {{name: string, up: boolean, leader?: boolean}} Controller
@@ -65,6 +66,9 @@ export async function signOut() {
 
 /** @returns {Promise<Overview>} */
 export const fetchOverview = () => fetchJSON("overview");
+
+/** @returns {Promise<AllocationUsage[]>} */
+export const fetchUsage = () => fetchJSON("usage");
 
 /** @type {(prefix: string) => Promise<{items: {name: string}[] | null}>} */
 export const fetchAllocations = (prefix) => fetchJSON(`allocations?${new URLSearchParams({ prefix })}`);

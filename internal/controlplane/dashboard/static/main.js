@@ -1,15 +1,29 @@
-import { AuthenticationError, fetchAllocations, fetchComparison, fetchOverview, getToken, hasSession, signIn, signOut } from "./api.js";
+import {
+  AuthenticationError,
+  fetchAllocations,
+  fetchComparison,
+  fetchOverview,
+  fetchUsage,
+  getToken,
+  hasSession,
+  signIn,
+  signOut,
+} from "./api.js";
 import { getElement, getTypedElement, setChildren } from "./dom.js";
 import { renderHistories, renderHistoryMessage } from "./histories.js";
 import { clearOverview, renderOverview, renderOverviewError } from "./overview.js";
+import { renderLargestAllocations, renderUsageMessage } from "./space.js";
 
 const POLL_INTERVAL_MS = 3000;
+/** A ranking reads the size of every allocation. */
+const USAGE_INTERVAL_MS = 15_000;
 /** The health is withdrawn if a request for it takes longer than a health check can. */
 const OVERDUE_MS = 6000;
 
 const allocationInput = getTypedElement("allocation", HTMLInputElement);
 let comparedName = "";
 let isPolling = false;
+let usageDueTime = 0;
 
 /**
  * Runs action. If the session has ended, it drops the cluster's data and shows the sign-in form.
@@ -62,6 +76,13 @@ async function pollWhileVisible(refresh) {
   }
 }
 
+async function refreshUsage() {
+  if (performance.now() < usageDueTime) return;
+  usageDueTime = performance.now() + USAGE_INTERVAL_MS;
+  const allocations = await fetchUsage();
+  if (hasSession()) renderLargestAllocations(allocations);
+}
+
 async function suggestAllocations() {
   const prefix = allocationInput.value.trim();
   const names = ((await fetchAllocations(prefix)).items ?? []).map((allocation) => allocation.name);
@@ -84,7 +105,12 @@ async function refreshHistories() {
 function showDashboard() {
   getElement("sign-in").hidden = true;
   getElement("dashboard").hidden = false;
-  const refreshes = [() => runRequest(refreshOverview, renderOverviewError), () => runRequest(refreshHistories, renderHistoryMessage)];
+  usageDueTime = 0;
+  const refreshes = [
+    () => runRequest(refreshOverview, renderOverviewError),
+    () => runRequest(refreshHistories, renderHistoryMessage),
+    () => runRequest(refreshUsage, renderUsageMessage),
+  ];
   refreshes.forEach(isPolling ? (refresh) => refresh() : pollWhileVisible);
   isPolling = true;
 }

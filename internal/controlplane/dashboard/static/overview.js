@@ -4,6 +4,7 @@ import { createChart, makeLinearAxis, makeLogarithmicAxis } from "./chart.js";
 import { createElement, createRow, getElement, setChildren } from "./dom.js";
 import { formatBytes, formatCompactCount, formatCount, formatDuration, formatQuantity, formatRate, formatTime } from "./format.js";
 import { clearNodes, countItems, renderNodes } from "./nodes.js";
+import { renderFullestNodes } from "./space.js";
 
 /** @import {Controller, Finding, Latency, Overview, Repair, Status} from "./api.js" */
 
@@ -68,6 +69,7 @@ function renderFigures({ status, repair }) {
   const { nodes_up, nodes_total, gateways_up, gateways_total, unavailable_allocations, tolerable_losses, tolerable_write_losses } = status;
   const controllersUp = status.controllers.filter(({ up }) => up).length;
   const downNames = new Set(status.down_nodes);
+  const freeSpace = formatBytes(status.capacity_bytes - status.used_bytes);
   const refusals = [];
   if (unavailable_allocations > 0) refusals.push(`${formatCount(unavailable_allocations)} not writable`);
   if (status.findings?.some(({ kind }) => kind === "no_space")) refusals.push("some not writable for lack of space");
@@ -101,7 +103,7 @@ function renderFigures({ status, repair }) {
     [
       "Disk use",
       formatBytes(status.used_bytes),
-      `of ${formatBytes(status.capacity_bytes)}${downNames.size > 0 ? " on the nodes that are up" : ""}`,
+      `of ${formatBytes(status.capacity_bytes)}${downNames.size > 0 ? " on the nodes that are up" : ""}; ${freeSpace} free`,
       "plain",
     ],
   ];
@@ -193,7 +195,17 @@ export function clearOverview() {
   samples = [];
   document.title = "Ostraka";
   clearNodes();
-  const cardIDs = ["findings", "figures", "redundancy", "backlog-chart", "backlog", "latency-chart", "latency"];
+  const cardIDs = [
+    "findings",
+    "figures",
+    "redundancy",
+    "backlog-chart",
+    "backlog",
+    "latency-chart",
+    "latency",
+    "fullest-nodes",
+    "largest-allocations",
+  ];
   for (const id of ["health", "update-time", "overview-error", ...cardIDs]) setChildren(id);
 }
 
@@ -206,6 +218,7 @@ export function renderOverview(overview) {
   renderHealth(overview.status);
   renderFigures(overview);
   renderNodes(overview);
+  renderFullestNodes(overview.nodes);
   renderRedundancy(overview.redundancy);
   renderBacklog(overview.repair);
   renderLatency(overview);

@@ -1,0 +1,35 @@
+// The rankings of the nodes by fill, and of the allocations by size.
+
+import { createRow, setChildren } from "./dom.js";
+import { formatBytes, formatCount } from "./format.js";
+
+/** @import {AllocationUsage, StorageNode} from "./api.js" */
+
+const RANKED_NODE_COUNT = 10;
+
+/** @param {StorageNode} node */
+const getFill = (node) => node.used_bytes / (node.used_bytes + node.available_bytes) || 0;
+
+/** @param {StorageNode[]} nodes */
+export function renderFullestNodes(nodes) {
+  const rows = [...nodes]
+    .sort((a, b) => getFill(b) - getFill(a))
+    .slice(0, RANKED_NODE_COUNT)
+    .map((node) => [node.name, `${formatCount(100 * getFill(node))}%`, formatBytes(node.used_bytes), formatBytes(node.available_bytes)]);
+  setChildren("fullest-nodes", createRow("th", ["Node", "Fill", "Used", "Free"]), ...rows.map((cells) => createRow("td", cells)));
+}
+
+/** @param {AllocationUsage[]} allocations */
+export function renderLargestAllocations(allocations) {
+  /** @type {(value: number, format: (value: number) => string) => string} */
+  const formatIfKnown = (value, format) => (value < 0 ? "unknown" : format(value));
+  const rows = allocations.map(({ name, files, bytes, retained_bytes }) =>
+    createRow("td", [name, formatIfKnown(files, formatCount), ...[bytes, retained_bytes].map((size) => formatIfKnown(size, formatBytes))]),
+  );
+  setChildren("largest-allocations", createRow("th", ["Allocation", "Files", "Size", "Earlier versions"]), ...rows);
+}
+
+/** @param {string} message */
+export function renderUsageMessage(message) {
+  setChildren("largest-allocations", createRow("td", [message]));
+}

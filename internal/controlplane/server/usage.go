@@ -1,0 +1,45 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+)
+
+func (c *controller) listUsage(ctx context.Context, from caller, query *api.UsageQuery) (*[]api.AllocationUsage, error) {
+	if err := c.health.WaitForFailover(ctx); err != nil {
+		return nil, err
+	}
+	var allocations []api.Allocation
+	groups := map[cluster.GroupID]*cluster.Group{}
+	err := etcdmember.ReadState(c.mirror, func(s *state.State) error {
+		for allocation := range scanAllocations(s, &api.AllocationQuery{}, from.key) {
+			allocations, groups[allocation.ID.Group] = append(allocations, allocation), s.Groups[allocation.ID.Group]
+		}
+		return recovery.DenyName.CheckState(s)
+	})
+	if err != nil {
+		return nil, err
+	}
+	reported, entries := c.health.CollectGroupUsage(ctx, groups), make([]api.AllocationUsage, len(allocations))
+	for index, allocation := range allocations {
+		usage := api.ReplicaUsage{FileCount: -1, ByteCount: -1, RetainedBytes: -1, StoredBytes: -1}
+		if groupUsage := reported[allocation.ID.Group]; groupUsage != nil {
+			usage = groupUsage[allocation.ID.Serial]
+		}
+		entries[index] = api.AllocationUsage{Name: allocation.Name, CreatedAt: allocation.CreatedAt, ReplicaUsage: usage, GroupCount: 1}
+	}
+	slices.SortFunc(entries, func(a, b api.AllocationUsage) int {
+		return cmp.Or(cmp.Compare(b.ByteCount+max(b.RetainedBytes, 0), a.ByteCount+max(a.RetainedBytes, 0)), cmp.Compare(a.Name, b.Name))
+	})
+	if query.Limit > 0 {
+		entries = entries[:min(query.Limit, len(entries))]
+	}
+	return &entries, nil
+}

@@ -1,0 +1,9 @@
+package storage
+
+// GetUsableSpace is GetUsage without a call to the index. usableBytes is about the Used at which the store refuses saves.
+func (s *Store) GetUsableSpace() (usage Usage, usableBytes int64) {
+	s.sampleFreeSpaceIfDue()
+	last := s.getLastDevice()
+	usage = Usage{last.getCapacity(), s.getUsedBytes(), last.getAvailableBytes(), last.getFilesystemFreeBytes()}
+	return usage, max(last.getUsedBytes()+usage.Available-2*last.getReserveSize(), 0)
+}
