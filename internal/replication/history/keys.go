@@ -22,7 +22,8 @@ import (
 //	SpaceOld      tagSnapshot, name                         Snapshot
 //	SpaceOld      tagPin, inverted version, snapshot ID     one byte
 //	SpaceOld      tagPinnedFile, snapshot ID, version, path one byte: that superseded file is pinned
-//	SpaceOld      tagDeletedPin, version, snapshot ID       deletedPin
+//	SpaceOld      tagDeletedPin, version, snapshot ID       the pinned version of a snapshot that this version deleted
+//	SpaceOld      tagEndedPin, version, snapshot ID         the index key from which to expire its files
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
@@ -47,6 +48,7 @@ const (
 	tagPin        = 'P'
 	tagPinnedFile = 'F'
 	tagDeletedPin = 'D'
+	tagEndedPin   = 'E'
 )
 
 // A path that other fields follow is escaped and terminated, which preserves

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
@@ -14,19 +13,6 @@ import (
 
 // unpinnedFilesPerStep bounds the work between two checks of a prune's limit.
 const unpinnedFilesPerStep = 16
-
-// deletedPin is the pin of a deleted snapshot.
-type deletedPin struct {
-	version uint64
-	// lastKey is the last index key that was removed. Without it, each step would scan the store's tombstones of all earlier ones.
-	lastKey string
-}
-
-// Code implements codec.Value.
-func (p *deletedPin) Code(c *codec.Codec) {
-	codec.Uint(c, &p.version)
-	c.String(&p.lastKey)
-}
 
 // makeNumberKey returns the key in kv.SpaceOld with tag and numbers.
 func (k keyBuilder) makeNumberKey(tag byte, numbers ...uint64) []byte {
@@ -82,55 +68,58 @@ func (s *State) hasExpiredPin() bool {
 	return s.Snapshots.DeletedCount > 0 && s.Snapshots.FirstDeletionVersion <= s.Horizon
 }
 
-// findDeletedPin returns the first in order of deletion, or a nil key.
-func (a *applier) findDeletedPin() (key []byte, pin deletedPin) {
-	lower := a.keys.makeNumberKey(tagDeletedPin, a.state.Snapshots.FirstDeletionVersion)
-	for key, value := range kv.ScanRange(a.effects.Writes, lower, kv.GetPrefixEnd(a.keys.makeNumberKey(tagDeletedPin))) {
-		decodeStored(value, &pin)
-		return bytes.Clone(key), pin
+// findFirstKey returns the first key with tag from firstNumber on, and its value. Both are nil if there is none.
+func (a *applier) findFirstKey(tag byte, firstNumber uint64) (key, value []byte) {
+	a.work += scannedPathWork
+	for key, value := range kv.ScanRange(a.effects.Writes, a.keys.makeNumberKey(tag, firstNumber), a.keys.makeNumberKey(tag+1)) {
+		return bytes.Clone(key), bytes.Clone(value)
 	}
-	return nil, pin
+	return nil, nil
 }
 
-// pruneExpiredPin ends the first deleted pin, and expires the next of its files.
-func (a *applier) pruneExpiredPin(options *PruneOptions) {
+// endExpiredPin removes the first deleted pin. Its files expire only after the horizon has reached the prune's target,
+// so that they do not pass through each of many snapshots that were deleted together.
+func (a *applier) endExpiredPin() {
 	state := &a.state.Snapshots
-	key, pin := a.findDeletedPin()
+	key, value := a.findFirstKey(tagDeletedPin, state.FirstDeletionVersion)
 	if key == nil {
 		a.failForAbsentKey("the pin of a snapshot that version %d deleted", state.FirstDeletionVersion)
 	}
-	_, id, _ := parseNumberKey(key)
-	a.setValue(a.keys.makePinKey(pin.version, id), nil)
-	indexKeys := a.listPinnedFiles(id, pin.lastKey)
-	for _, indexKey := range indexKeys {
-		_, version, path := parseNumberKey(indexKey)
-		a.setValue(indexKey, nil)
-		state.FileCount--
-		a.expireOldFile(string(path), version, options)
-		pin.lastKey = string(indexKey)
-	}
-	if len(indexKeys) == unpinnedFilesPerStep {
-		a.setValue(key, codec.Encode(&pin))
-		return
-	}
+	deletionVersion, id, _ := parseNumberKey(key)
 	a.setValue(key, nil)
-	state.DeletedCount--
-	nextKey, _ := a.findDeletedPin()
-	if state.FirstDeletionVersion = 0; nextKey != nil {
+	a.setValue(a.keys.makePinKey(binary.BigEndian.Uint64(value), id), nil)
+	a.setValue(a.keys.makeNumberKey(tagEndedPin, deletionVersion, id), a.keys.makeNumberKey(tagPinnedFile, id))
+	state.DeletedCount, state.EndedCount, state.FirstDeletionVersion = state.DeletedCount-1, state.EndedCount+1, 0
+	if nextKey, _ := a.findFirstKey(tagDeletedPin, deletionVersion); nextKey != nil {
 		state.FirstDeletionVersion, _, _ = parseNumberKey(nextKey)
 	}
 }
 
-// listPinnedFiles returns the next index keys of the pin id after lastKey, which may be empty.
-func (a *applier) listPinnedFiles(id uint64, lastKey string) (keys [][]byte) {
-	a.work += iteratorWork
-	prefix := a.keys.makeNumberKey(tagPinnedFile, id)
-	for key := range kv.ScanRange(a.effects.Writes, []byte(cmp.Or(lastKey, string(prefix))), kv.GetPrefixEnd(prefix)) {
-		if keys = append(keys, bytes.Clone(key)); len(keys) == unpinnedFilesPerStep {
+// pruneEndedPin expires the next files of the first ended pin. It stores its position in the index,
+// because each step would otherwise scan the store's tombstones of all earlier ones.
+func (a *applier) pruneEndedPin(options *PruneOptions) {
+	key, position := a.findFirstKey(tagEndedPin, 0)
+	if key == nil {
+		a.failForAbsentKey("a pin that ended by version %d", a.state.Horizon)
+	}
+	_, id, _ := parseNumberKey(key)
+	var indexKeys [][]byte
+	for indexKey := range kv.ScanRange(a.effects.Writes, position, a.keys.makeNumberKey(tagPinnedFile, id+1)) {
+		if indexKeys = append(indexKeys, bytes.Clone(indexKey)); len(indexKeys) == unpinnedFilesPerStep {
 			break
 		}
 	}
-	return keys
+	for _, position = range indexKeys {
+		_, version, path := parseNumberKey(position)
+		a.setValue(position, nil)
+		a.state.Snapshots.FileCount--
+		a.expireOldFile(string(path), version, options)
+	}
+	if len(indexKeys) < unpinnedFilesPerStep {
+		position = nil
+		a.state.Snapshots.EndedCount--
+	}
+	a.setValue(key, position)
 }
 
 // checkSnapshotCounts is the part of CheckCompleteness for snapshots. Without a pin, a prune would release a snapshot's files.
@@ -140,19 +129,9 @@ func checkSnapshotCounts(reader kv.Reader, keys keyBuilder, state *SnapshotState
 	}
 	return cmp.Or(
 		checkCount("snapshots", countKeys(reader, keys.makeSnapshotKey("")), int64(state.Count)),
-		checkCount("pins", countKeys(reader, keys.makeNumberKey(tagPin)), int64(state.Count+state.DeletedCount)-countEndingPins(reader, keys)),
+		checkCount("pins", countKeys(reader, keys.makeNumberKey(tagPin)), int64(state.Count+state.DeletedCount)),
 		checkCount("deleted pins", countKeys(reader, keys.makeNumberKey(tagDeletedPin)), int64(state.DeletedCount)),
+		checkCount("ended pins", countKeys(reader, keys.makeNumberKey(tagEndedPin)), int64(state.EndedCount)),
 		checkCount("index keys of pinned files", countKeys(reader, keys.makeNumberKey(tagPinnedFile)), int64(state.FileCount)),
 	)
-}
-
-// countEndingPins counts the deleted pins whose files a prune has begun to expire.
-func countEndingPins(reader kv.Reader, keys keyBuilder) (pinCount int64) {
-	for _, value := range kv.ScanPrefix(reader, keys.makeNumberKey(tagDeletedPin)) {
-		var pin deletedPin
-		if decodeStored(value, &pin); pin.lastKey != "" {
-			pinCount++
-		}
-	}
-	return pinCount
 }

@@ -66,7 +66,7 @@ func (a *applier) applyPrune(change *Change) Status {
 			a.pruneChunk(a.getValue(key), options)
 			a.setValue(key, nil)
 		case state.hasExpiredPin():
-			a.pruneExpiredPin(options)
+			a.endExpiredPin()
 		case state.PrunedVersion < min(state.Horizon, getPrunableVersion(a.version), options.RecordLimit):
 			a.summarizeRecord()
 			state.PrunedVersion++
@@ -78,6 +78,8 @@ func (a *applier) applyPrune(change *Change) Status {
 			a.work += keyWork + len(record.Encoded)
 			state.HorizonTime, state.PendingChunks = record.Time, record.extraChunkCount
 			a.pruneChunk(record.firstChunk, options)
+		case state.Snapshots.EndedCount > 0:
+			a.pruneEndedPin(options)
 		default:
 			return StatusOK
 		}

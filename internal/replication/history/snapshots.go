@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -95,6 +96,8 @@ type SnapshotState struct {
 	LastID uint64
 	// Count omits the deleted snapshots that are still pinned, which DeletedCount counts.
 	Count, DeletedCount uint64
+	// EndedCount counts the removed pins whose files a prune has yet to expire.
+	EndedCount uint64
 	// FileCount counts the earlier versions that only pins keep.
 	FileCount uint64
 	// HighestVersion is an upper bound of the pinned versions.
@@ -114,6 +117,7 @@ func (s *SnapshotState) Code(c *codec.Codec) {
 	codec.Uint(c, &s.LastID)
 	codec.Uint(c, &s.Count)
 	codec.Uint(c, &s.DeletedCount)
+	codec.Uint(c, &s.EndedCount)
 	codec.Uint(c, &s.FileCount)
 	codec.Uint(c, &s.HighestVersion)
 	codec.Uint(c, &s.FirstDeletionVersion)
@@ -199,7 +203,7 @@ func (a *applier) removeSnapshot(snapshot *Snapshot) {
 	state.DeletedCount++
 	state.FirstDeletionVersion, a.state.LastSupersedeVersion = cmp.Or(state.FirstDeletionVersion, a.version), a.version
 	a.setValue(a.keys.makeSnapshotKey(snapshot.Name), nil)
-	a.setValue(a.keys.makeDeletedPinKey(a.version, snapshot.ID), codec.Encode(&deletedPin{version: snapshot.Version}))
+	a.setValue(a.keys.makeDeletedPinKey(a.version, snapshot.ID), binary.BigEndian.AppendUint64(nil, snapshot.Version))
 }
 
 func (q *queryContext) listSnapshots() {

@@ -76,6 +76,26 @@ func TestSnapshotKeepsOnlyItsOwnFilesAndReleasesThemInSteps(t *testing.T) {
 	require.Zero(t, r.state.Usage.RetainedBytes)
 }
 
+func TestFileDoesNotPassThroughSnapshotsThatExpireTogether(t *testing.T) {
+	const snapshotCount, fileCount = 100, 1000
+	r := newTestReplica(t)
+	var puts []Change
+	for index := range fileCount {
+		puts = append(puts, makePut(fmt.Sprint(index), "content"))
+	}
+	r.commitChanges(puts...)
+	for index := range snapshotCount {
+		r.commitChanges(makeSnapshotCreation(Snapshot{Name: fmt.Sprint("name-", index)}))
+	}
+	r.commitChanges(Change{Kind: ChangeDeletePrefix})
+	r.commitChanges(makePrune(math.MaxUint64))
+	require.EqualValues(t, fileCount, r.state.Snapshots.FileCount)
+	for index := range snapshotCount {
+		r.commitChanges(makeSnapshotDeletion(fmt.Sprint("name-", snapshotCount-1-index)))
+	}
+	require.Len(t, r.commitChanges(makePrune(math.MaxUint64)).Released, fileCount)
+}
+
 func TestSnapshotCreationReadsNoFile(t *testing.T) {
 	r := newTestReplica(t)
 	for index := range 100 {

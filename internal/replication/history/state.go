@@ -150,7 +150,7 @@ func getPrunableVersion(version uint64) uint64 { return version - min(version, R
 
 // IsPrunedTo reports whether everything that only versions below horizon needed is released.
 func (s *State) IsPrunedTo(horizon uint64) bool {
-	return s.Horizon > horizon || (s.Horizon == horizon && s.PendingChunks == 0 && !s.hasExpiredPin())
+	return s.Snapshots.EndedCount == 0 && (s.Horizon > horizon || (s.Horizon == horizon && s.PendingChunks == 0 && !s.hasExpiredPin()))
 }
 
 // HasPrunableData reports whether pruning to the head would be worth a batch.
