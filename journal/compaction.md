@@ -26,6 +26,15 @@ Each figure is one run on a loaded machine, over one pass after a pass of warm-u
 
 A uniform load has no lifetimes to exploit. The usual estimate for it, 1/(2(1-u)) with u = 0.85/0.96, is 4.4.
 
+On ten real nodes, `ostraka bench` overwrote files of 256 KiB, with Zipf 0.99 and a retention of 1 s. These runs preceded the last rule below.
+
+| Nodes | Live | Saves | Errors | Amplification by file sizes | By the kernel's `write_bytes` |
+|---|---|---|---|---|---|
+| 1 GiB | 85% | 18,067, at 100 a second | 0 | Not measured | 9.2 |
+| 256 MiB | 80% | 7,266, at 40 a second | 0 | 3.7: log 1.06, packs 2.36, index 0.28 | 12.9 |
+
+The kernel's count is far higher. It may charge a whole large page for each small write of the log, but that was not verified, so the device's own figure is unknown.
+
 ## Rules
 
 - The reserve is 1/64 of the capacity instead of 1/16. It is unchanged up to 128 MiB and from 128 GiB.
@@ -33,6 +42,9 @@ A uniform load has no lifetimes to exploit. The usual estimate for it, 1/(2(1-u)
 - Space is low only if compaction cannot free enough from segments that are at most 95% live. With 90%, a small store used up that garbage, and refused a write in one run of five. A late compaction thus neither refuses a save nor shortens a retention.
 - Meanwhile each write waits up to 100 ms for compaction. Scanned bytes count at once, so the wait does not last for a whole round. Without it, `TestOverwritesAtHighFillAreDelayedAndNotRefused` has refusals.
 - A large node keeps 1/32 of its capacity free, at half speed, because its reserves are only seconds of a burst. This rule was not measured.
+- Without pauses, a pack is synced after 8 MiB instead of 1, and is closed at a whole segment instead of half. With 25 ms added to each sync outside the log, 300 uniform overwrites a second
+  at 75% of 256 MiB had a median of 438 ms before, and 41 ms after. Before that rule, one of three such runs without the added time had 7,088 errors in 12,052 saves, on an overloaded machine.
+  Its timeout was 2 s, and the kind of the errors was not recorded.
 
 The smaller reserve was not measured by itself.
 

@@ -13,6 +13,7 @@ The subjects are [status-evidence.md](status-evidence.md), [release-lineage.md](
 | The status under saturating uploads to 24 allocations | `healthy` in 46 of 63 calls, at most 4.5 s apart. The previous release: 41 of 67, and 2.7 s. With 4 allocations, 11 of 27 against 28 of 33. |
 | Two million changes of ballot | **Unbounded:** 42 MB of each member's index, and 82 MB of keys and values for a state transfer. The lineage now keeps the last 16,384 runs of each epoch. |
 | The simulator takes every sent batch for a left node's head | In 2,000 schedules, the lineage proved 10,303 decided batches, and refused 2,996 others. |
+| A throttled scrub of four members, on which each of 3,030 fragments is absent or corrupt, beside 12 renames of all files, prunes and restarts | All were rebuilt. The next scrub read 30,300 fragments, and found no damage. |
 | The deleted scripts for the incomplete upload, the aborted upload and the salvage | All pass unchanged. |
 
 ## Replaced tests
@@ -25,5 +26,5 @@ The subjects are [status-evidence.md](status-evidence.md), [release-lineage.md](
 ## Left
 
 - With more than 16 nodes, a status samples a gateway's paths. An idle gateway's other paths can still be a minute old.
-- The scrub was only read. Its listing is not throttled, and holds all ranges of an allocation in memory.
+- The scrub's listing is not throttled, and holds all ranges of an allocation in memory.
 - A node erases a tentative batch of another lineage once the members have decided its version.

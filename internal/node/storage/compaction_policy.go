@@ -41,10 +41,13 @@ var (
 // policySource returns the present policy for a device.
 type policySource func(*device) compactionPolicy
 
-// pauseAfterWork follows the most urgent device, because one goroutine serves both.
+// getPauseFactor follows the most urgent device, because one goroutine serves both.
+func (s *Store) getPauseFactor(getPolicy policySource) int {
+	return min(getPolicy(s.main).pauseFactor, getPolicy(s.getLastDevice()).pauseFactor)
+}
+
 func (s *Store) pauseAfterWork(workStart time.Time, getPolicy policySource) error {
-	pauseFactor := min(getPolicy(s.main).pauseFactor, getPolicy(s.getLastDevice()).pauseFactor)
-	return s.sleep(time.Since(workStart) * time.Duration(pauseFactor))
+	return s.sleep(time.Since(workStart) * time.Duration(s.getPauseFactor(getPolicy)))
 }
 
 // choosePolicy starts as late as it can, because the space that it keeps available makes each victim denser.

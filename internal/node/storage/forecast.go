@@ -18,7 +18,7 @@ const (
 
 // forecast is the space that compaction is about to free. Only the compactor changes it.
 type forecast struct {
-	// roundBytes is the scanned part of the running round's victims. totalBytes also covers the further rounds.
+	// roundBytes is what the running round would free if it ended now. totalBytes also covers the further rounds.
 	roundBytes, totalBytes atomic.Int64
 	progressTime           atomic.Int64 // since processStart
 }

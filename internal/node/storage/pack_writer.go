@@ -7,9 +7,10 @@ import (
 
 // packWriter writes the packs of one relocation on one device.
 type packWriter struct {
-	store  *Store
-	device *device
-	writer segmentWriter
+	store *Store
+	// source has the victims.
+	device, source *device
+	writer         *segmentWriter
 	// pack is nil until its first fragment. Its file exists from the first flush.
 	pack  *segment
 	frame frame
@@ -19,7 +20,7 @@ type packWriter struct {
 
 // finishIfFull precedes each victim, which may add a whole segment.
 func (p *packWriter) finishIfFull() error {
-	if p.pack == nil || p.frame.getEnd().getOffset() < p.store.getSegmentSize()/2 {
+	if p.pack == nil || p.frame.getEnd().getOffset() < p.store.getSegmentSize() {
 		return nil
 	}
 	return p.finishPack()
@@ -33,7 +34,6 @@ func (p *packWriter) appendFragment(copied move, fragment []byte) {
 	}
 	copied.target = p.frame.appendRecord(copied.key, fragment)
 	p.moves = append(p.moves, copied)
-	p.device.forecast.recordProgress(0, copied.source.countLiveBytes(copied.key))
 }
 
 // flushFrame syncs the copies. On the main device, it then makes them the fragments' locations.
@@ -46,6 +46,8 @@ func (p *packWriter) flushFrame() error {
 			return err
 		}
 	}
+	p.source.forecast.recordProgress(int64(len(p.frame.data)), 0)
+	p.device.forecast.recordProgress(0, int64(len(p.frame.data)))
 	if err := p.writer.commitFrame(&p.frame); err != nil {
 		err = fmt.Errorf("write a pack at %v: %w", p.frame.address, err)
 		if isDeviceError(err) {

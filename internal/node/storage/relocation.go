@@ -11,6 +11,8 @@ import (
 const (
 	// packFrameSize is what a relocation scans between syncs and pauses.
 	packFrameSize = 1 << 20
+	// maxPackFrameSize replaces it without pauses, when the latency of the syncs would limit the rate of saves.
+	maxPackFrameSize = 8 << 20
 	// installBatchSize is the number of locations that change in one acquisition of the write lock.
 	installBatchSize = 32
 )
@@ -32,13 +34,16 @@ type relocation struct {
 	// packs has a writer for each device.
 	packs        []*packWriter
 	scannedBytes int
-	workStart    time.Time
+	// copiedBytes counts the fragments since the last countScannedBytes. They enter the forecast when their copies take space.
+	copiedBytes int
+	workStart   time.Time
 }
 
 func (s *Store) relocateSegments(planned round, getPolicy policySource) error {
 	r := &relocation{round: planned, store: s, getPolicy: getPolicy, workStart: time.Now()}
 	for _, d := range s.devices {
-		r.packs = append(r.packs, &packWriter{store: s, device: d, writer: segmentWriter{segments: s.segments, salt: s.salt}})
+		writer := segmentWriter{segments: s.segments, salt: s.salt}
+		r.packs = append(r.packs, &packWriter{store: s, device: d, source: r.victims[0].device, writer: &writer})
 	}
 	err := r.copyVictims()
 	for _, pack := range r.packs {
@@ -119,6 +124,7 @@ func (r *relocation) copyIfLive(key, value []byte, source location) {
 		if len(value) >= r.minBulkSize {
 			pack = r.packs[1]
 		}
+		r.copiedBytes += int(source.countLiveBytes(key))
 		pack.appendFragment(move{key: bytes.Clone(key), source: source, generation: generation}, value)
 	}
 }
@@ -126,8 +132,9 @@ func (r *relocation) copyIfLive(key, value []byte, source location) {
 // countScannedBytes flushes and pauses after each packFrameSize bytes.
 func (r *relocation) countScannedBytes(count int) error {
 	r.scannedBytes += count
-	r.victims[0].device.forecast.recordProgress(int64(count), 0)
-	if r.scannedBytes < packFrameSize {
+	r.victims[0].device.forecast.recordProgress(int64(count-r.copiedBytes), 0)
+	r.copiedBytes = 0
+	if r.scannedBytes < packFrameSize || (r.scannedBytes < maxPackFrameSize && r.store.getPauseFactor(r.getPolicy) == 0) {
 		return nil
 	}
 	if err := r.flushFrames(); err != nil {
