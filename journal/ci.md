@@ -129,3 +129,19 @@ Three product faults combined, and the test is unchanged: [slow-node-drain.md](s
 
 rpc's `TestLoneRepliesToAClientThatDoesNotReadNeitherBlockNorReorder` timed out in 1 of 18 runs with `-race`. The test was wrong: it could reply before the handler had returned. The reader then writes
 the reply, and a full socket blocks it, which is the intended backpressure. The test now waits for that return, so that every reply takes the path under test.
+
+## The fault test had the CPU share of one process
+
+`TestPromisesHoldUnderFaults` with `-race` failed with 52 timeouts and no wrong answer, at a load average of about 200. Its median operation took 0.2 to 0.9 s throughout, while the other cluster tests passed.
+Earlier failures of that kind were put down to saturation, which did not explain why only this test failed. Raising the priority of the whole run with `nice` did not help.
+
+Linux's autogroup scheduling divides the CPU equally among sessions, and `nice` acts only within one. `ostraka dev up` starts each process in its own session, but the fault test kept all 20 in that of `go test`.
+Two samples of `/proc/PID/task/*/schedstat`, with all three kinds of cluster running at once at a load average of 170:
+
+| Nodes of | Time in the run queue, for each second of CPU |
+|---|---|
+| `dev up` | 1.9 s; 1.4 s |
+| The fault test, in one session | 8.6 s; 7.0 s |
+| The fault test, each in its own session | 2.2 s; 2.1 s |
+
+The injector now starts each process in its own session. No limit, workload or seed changed.

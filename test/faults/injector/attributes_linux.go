@@ -6,8 +6,10 @@ import (
 )
 
 // makeChildAttributes makes a child ignore the terminal's signals, and die with this process.
+// Linux's autogroup scheduling gives each session an equal share of the CPU. In one session, the whole cluster
+// would get the share of a single process of a concurrent test's cluster (journal/ci.md).
 func makeChildAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 }
 
 func makeHostAttributes() *syscall.SysProcAttr {
