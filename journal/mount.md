@@ -38,7 +38,7 @@ but adds an extent each time and ends at 50,000. The conditional one joins short
 
 ## Conflicts
 
-- An open for reading and writing counts as a read, unless the file is truncated before any read. Otherwise an editor that saves with `r+` would always pass.
+- An open for reading and writing counts as a read, unless all content is replaced before any read. Otherwise an editor that saves with `r+` would always pass.
 - A deletion of an unseen version fails. The alternative was to let it pass and restore the file when a save follows; a crash between the two would lose the colleague's save.
 - Creating a file that was deleted elsewhere passes. It loses nothing, and a render worker would otherwise be unable to render a deleted frame again.
 - Two empty files are equal, or `9>lock` in two shells would leave conflict copies.
@@ -74,4 +74,4 @@ One mount wrote and another read, and every byte was checked. Small files have 4
 | Read | 581; 388; 546 | 1,087 |
 | Random 64 KiB reads/s | 323; 196; 346 | 662 |
 
-Costs that are known from the code, and not yet profiled: a staged segment gets a SHA-256 that no save uses, each fetched block is copied twice and written to the disk cache, and the kernel reads ahead only 128 KiB.
+Costs that are known from the code, and not yet profiled: each fetched block is copied twice and written to the disk cache, and the kernel reads ahead only 128 KiB.
