@@ -23,6 +23,8 @@ type Settings struct {
 	// ReadOnly refuses each change of a file, and the deletion of the allocation, with ErrReadOnly.
 	ReadOnly         bool             `json:"read_only,omitempty"`
 	SnapshotSchedule SnapshotSchedule `json:"snapshot_schedule,omitzero"`
+	// TotalQuotaBytes limits Summary.StoredByteCount, which includes earlier versions and snapshots. It is 0 for no limit.
+	TotalQuotaBytes int64 `json:"total_quota_bytes,omitempty"`
 }
 
 // SettingsUpdate changes the settings whose fields are not nil.
@@ -32,6 +34,7 @@ type SettingsUpdate struct {
 	Retention        *time.Duration    `json:"retention,omitempty"`
 	ReadOnly         *bool             `json:"read_only,omitempty"`
 	SnapshotSchedule *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
+	TotalQuotaBytes  *int64            `json:"total_quota_bytes,omitempty"`
 }
 
 // Summary is the state of an allocation at one version.
@@ -60,7 +63,7 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 	state := answer.State
 	settings := Settings{
 		LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention(),
-		ReadOnly: state.Settings.ReadOnly, SnapshotSchedule: state.Settings.SnapshotSchedule,
+		ReadOnly: state.Settings.ReadOnly, SnapshotSchedule: state.Settings.SnapshotSchedule, TotalQuotaBytes: state.Settings.TotalQuotaBytes,
 	}
 	usage := state.Usage
 	if !usage.IsCounted && answer.Version > 0 {
@@ -68,7 +71,7 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 	}
 	return Summary{
 		Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes,
-		UploadByteCount: state.UploadBytes, StoredByteCount: usage.StoredBytes + usage.RemoteBytes, RetainedByteCount: usage.RetainedBytes,
+		UploadByteCount: state.UploadBytes, StoredByteCount: usage.GetTotalBytes(), RetainedByteCount: usage.RetainedBytes,
 		Settings: settings,
 	}, nil
 }

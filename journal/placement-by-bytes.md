@@ -13,7 +13,7 @@ A replacement ranked few new peers above load, and counted the failed nodes in t
 |---|---|
 | The disk use of each node | It includes garbage, and lags behind a move until the next compaction, so a node would keep giving up slots. It also says nothing about which slot to move. |
 | Bytes for each group, counted by the store | Exact, but a joining member would report almost nothing, and the store knows no groups. |
-| The history's stored bytes, divided by 6, plus 300 for each file | Chosen. Every member has the same figure in memory, and a heartbeat grows by about 40 bytes for each group. It omits staged uploads, and the earlier versions of an allocation that has had no write since the upgrade. |
+| The history's stored bytes, divided by 6, plus 300 for each file | Chosen. Every member has the same figure in memory, and a heartbeat grows by about 40 bytes for each group. It omits staged uploads. |
 
 The sizes are soft state of the leader. A new one has them after one heartbeat, and moves nothing for balance during its first 10 s.
 A node's usable space is its used plus its free space, less the reserve, so another program's files count.
@@ -45,6 +45,11 @@ Each move gives its target up to 9 new peers. With 600 nodes, the most peers of 
 More peers mean more connections, and more sets of 5 nodes whose loss is fatal; they also shorten a rebuild.
 
 The planner moves whole slots, so it cannot balance a group that is larger than the mean node's data. Its members then keep only that group.
+
+## The total quota
+
+It limits the stored bytes, in which shared content counts once. The sum of current and retained bytes was rejected: a rename would double it without taking space.
+An allocation of an earlier format has no such count until about a minute after the upgrade, and the quota applies from then on.
 
 ## Full and unreachable members
 

@@ -42,7 +42,8 @@ func TestSlotsMoveByTheirBytes(t *testing.T) {
 	})
 	waitUntilTrue(t, "each node reports a slot of 8 MiB, and free space", func() bool {
 		nodes, err := connection.ListNodes(t.Context())
-		return err == nil && !slices.ContainsFunc(nodes, func(node client.Node) bool { return node.UsedBytes < 8<<20 || node.AvailableBytes == 0 })
+		isUnexpected := func(node client.Node) bool { return node.UsedBytes < 8<<20 || node.AvailableBytes == 0 }
+		return err == nil && !slices.ContainsFunc(nodes, isUnexpected)
 	})
 	contents.requireReadable(t, c)
 }
@@ -106,4 +107,23 @@ func TestUsageOfAllocationsAndDirectories(t *testing.T) {
 	waitUntilTrue(t, "other members answer", func() bool { return slices.Equal(expected, listUsage()) })
 	c.Kill(members[3:]...)
 	require.Contains(t, listUsage(), "film{-1 -1 -1 -1}")
+}
+
+func TestTotalQuotaRefusesOverwritesButNoDeletion(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	film := createAllocation(t, c, "film")
+	require.Contains(t, c.MustRun("allocation", "set", "film", "--total-quota", "2MiB"), "total quota:")
+	putFile(t, film, "file", makeContent("first", 1<<20))
+	contents := map[string][]byte{"copy": makeContent("second", 1<<20)}
+	putFile(t, film, "file", contents["copy"])
+	for _, size := range []int64{1, 1 << 20} {
+		_, err := film.PutBytes(t.Context(), "file", makeContent("third", size), client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrQuotaExceeded)
+	}
+	c.MustRun("cp", "film/file", "film/copy")
+	c.MustRun("rm", "film/file")
+	requireFiles(t, c, "film", contents)
+	c.MustRun("allocation", "set", "film", "--total-quota", "0")
+	putFile(t, film, "file", makeContent("third", 1<<20))
 }

@@ -90,7 +90,7 @@ func newAllocationDeleteCommand() *cobra.Command {
 
 func newAllocationSetCommand() *cobra.Command {
 	var conflictMode string
-	var quota int64
+	var quota, totalQuota int64
 	var retention time.Duration
 	var schedule client.SnapshotSchedule
 	var isForced, isReadOnly bool
@@ -108,6 +108,7 @@ func newAllocationSetCommand() *cobra.Command {
 				update.LastWriterWins = new(conflictMode == conflictModeLastWriterWins)
 			}
 			update.QuotaBytes = selectIfChanged(command, "quota", &quota)
+			update.TotalQuotaBytes = selectIfChanged(command, "total-quota", &totalQuota)
 			update.ReadOnly = selectIfChanged(command, "read-only", &isReadOnly)
 			update.SnapshotSchedule = selectIfChanged(command, scheduleFlag, &schedule)
 			if command.Flags().Changed("retention") {
@@ -134,13 +135,14 @@ func newAllocationSetCommand() *cobra.Command {
 	flags.StringVar(&conflictMode, "conflict-mode", "",
 		"`mode` for overlapping writes to one path: strict (one gets a conflict error) or last-writer-wins")
 	flags.Var((*byteSize)(&quota), "quota", "limit on the total size of the files; 0 for none")
+	flags.Var((*byteSize)(&totalQuota), "total-quota", "limit on the stored bytes, with earlier versions and snapshots; 0 for none")
 	flags.Var((*retentionValue)(&retention), "retention", "how long earlier versions are kept, such as 12h, 30d or forever")
 	flags.Lookup("retention").DefValue = "" // An omitted flag leaves the retention as it is.
 	flags.BoolVar(&isReadOnly, "read-only", false, "refuse all changes of files; --read-only=false permits them again")
 	flags.Var((*scheduleValue)(&schedule), scheduleFlag, "snapshots to create and keep, such as hourly=24,daily=30,weekly=8, or none")
 	flags.Lookup(scheduleFlag).DefValue = ""
 	flags.BoolVar(&isForced, forceFlag, false, "permit --retention 0, and a number of minutes that destroys earlier versions")
-	command.MarkFlagsOneRequired("conflict-mode", "quota", "retention", "read-only", scheduleFlag)
+	command.MarkFlagsOneRequired("conflict-mode", "quota", "total-quota", "retention", "read-only", scheduleFlag)
 	return command
 }
 
@@ -172,6 +174,9 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 		if summary.StoredByteCount >= 0 {
 			fmt.Fprintf(output, "retained bytes:\t%d (earlier versions)\nstored bytes:\t%d (all versions, with shared content counted once)\n",
 				summary.RetainedByteCount, summary.StoredByteCount)
+		}
+		if totalQuota := byteSize(summary.Settings.TotalQuotaBytes); totalQuota > 0 {
+			fmt.Fprintf(output, "total quota:\t%s (limits the stored bytes)\n", totalQuota.String())
 		}
 		if summary.Settings.ReadOnly {
 			fmt.Fprintln(output, "read-only:\tyes")

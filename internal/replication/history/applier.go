@@ -185,7 +185,7 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 }
 
 func (a *applier) applyChanges() Status {
-	initialBytes := a.state.GetUsedBytes()
+	initialBytes, initialUsage := a.state.GetUsedBytes(), a.state.Usage
 	for i := range a.operation.Changes {
 		a.changeIndex = uint32(i)
 		if status := cmp.Or(a.applyChange(&a.operation.Changes[i]), a.checkWork()); status != StatusOK {
@@ -198,6 +198,9 @@ func (a *applier) applyChanges() Status {
 	}
 	if status := a.checkOverlaps(); status != StatusOK {
 		return status
+	}
+	if a.exceedsTotalQuota(initialUsage) {
+		return StatusQuotaExceeded
 	}
 	// Only the net growth counts, so an allocation that is over its quota can still replace and delete files.
 	if quota := a.state.Settings.QuotaBytes; quota != 0 && a.state.GetUsedBytes() > max(quota, initialBytes) {

@@ -230,6 +230,7 @@ type SettingsUpdate struct {
 	// The following are tagged fields of the Change.
 	ReadOnly         *bool
 	SnapshotSchedule *SnapshotSchedule
+	TotalQuotaBytes  *int64
 }
 
 // Code implements codec.Value.
@@ -322,6 +323,9 @@ func (h *Change) codeTaggedFields(c *codec.Codec) {
 	fields.CodeField(22, h.Settings.SnapshotSchedule != nil, func() {
 		codec.Optional(c, &h.Settings.SnapshotSchedule, codeSnapshotSchedule)
 	})
+	fields.CodeField(30, h.Settings.TotalQuotaBytes != nil, func() {
+		codec.Optional(c, &h.Settings.TotalQuotaBytes, func(value *int64, c *codec.Codec) { codec.Int(c, value) })
+	})
 	fields.End()
 }
 
@@ -390,6 +394,9 @@ func (h *Change) getEncodedSize() int {
 		size += digestEncodedSize
 	}
 	if h.FileID != 0 || h.IsAppend || h.RetentionVersion != nil {
+		size += taggedEncodedSize
+	}
+	if h.Settings.TotalQuotaBytes != nil {
 		size += taggedEncodedSize
 	}
 	if h.Usage != nil {

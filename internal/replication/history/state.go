@@ -18,6 +18,8 @@ type Settings struct {
 	// ReadOnly refuses each change of a file, and the deletion of the allocation.
 	ReadOnly         bool
 	SnapshotSchedule SnapshotSchedule
+	// TotalQuotaBytes limits Usage.GetTotalBytes, unless it is 0.
+	TotalQuotaBytes int64
 }
 
 // GetRetention returns how long earlier versions should stay readable. The sender of ChangePrune applies it.
@@ -29,6 +31,9 @@ func (s *Settings) applyUpdate(update *SettingsUpdate) {
 	}
 	if update.QuotaBytes != nil {
 		s.QuotaBytes = *update.QuotaBytes
+	}
+	if update.TotalQuotaBytes != nil {
+		s.TotalQuotaBytes = *update.TotalQuotaBytes
 	}
 	if update.ReadOnly != nil {
 		s.ReadOnly = *update.ReadOnly
@@ -45,6 +50,7 @@ func (s *Settings) applyUpdate(update *SettingsUpdate) {
 func (s *Settings) Code(c *codec.Codec) {
 	c.Bool(&s.LastWriterWins)
 	fields := c.BeginTagged()
+	fields.CodeField(1, s.TotalQuotaBytes != 0, func() { codec.Int(c, &s.TotalQuotaBytes) })
 	fields.CodeFlag(5, &s.ReadOnly)
 	fields.CodeField(6, s.SnapshotSchedule != SnapshotSchedule{}, func() { codeSnapshotSchedule(&s.SnapshotSchedule, c) })
 	fields.End()

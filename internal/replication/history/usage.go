@@ -26,6 +26,15 @@ func (u *Usage) Code(c *codec.Codec) {
 	c.Bool(&u.IsCounted)
 }
 
+// GetTotalBytes covers current files, earlier versions, snapshots and the parts of incomplete uploads.
+func (u Usage) GetTotalBytes() int64 { return u.StoredBytes + u.RemoteBytes }
+
+// exceedsTotalQuota is false for an operation that adds no content, such as a deletion, a copy or the correction of the counts.
+func (a *applier) exceedsTotalQuota(initial Usage) bool {
+	quota := a.state.Settings.TotalQuotaBytes
+	return quota != 0 && initial.IsCounted && a.state.Usage.GetTotalBytes() > max(quota, initial.GetTotalBytes())
+}
+
 // countBlob adds blob to the usage with sign, which is 1 or -1.
 func (a *applier) countBlob(blob Blob, sign int64) {
 	switch {

@@ -173,6 +173,11 @@ func (u *SettingsUpdate) validate() error {
 	if u.Retention != nil && *u.Retention < 0 {
 		return fmt.Errorf("retention %s is negative", *u.Retention)
 	}
+	if u.TotalQuotaBytes != nil {
+		if err := checkLimit("total quota", *u.TotalQuotaBytes, maxUsedBytes); err != nil {
+			return err
+		}
+	}
 	if u.QuotaBytes != nil {
 		return checkLimit("quota", *u.QuotaBytes, maxUsedBytes)
 	}
