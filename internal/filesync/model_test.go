@@ -53,6 +53,8 @@ type modelTree struct {
 	recorded map[string]contentSet
 	// isUncertain has the names for which a backup or an interruption permits a conflict.
 	isUncertain map[string]bool
+	// isBesideOldEdit has the names for which a backdated edit permits a conflict, but only a reported one, and only if they have changed.
+	isBesideOldEdit map[string]bool
 	// hasUnseenRestore means that no command has run on the whole tree since a part of it was restored.
 	hasUnseenRestore bool
 }
@@ -139,16 +141,13 @@ func (m *model) saveFile(index int, name string) {
 func (m *model) cloneTree(tree *modelTree, path string, keepsTimes bool) *modelTree {
 	m.copyPath(tree.path, path, keepsTimes)
 	return &modelTree{
-		path, maps.Clone(tree.seen), maps.Clone(tree.synced), maps.Clone(tree.recorded), maps.Clone(tree.isUncertain), tree.hasUnseenRestore,
+		path, maps.Clone(tree.seen), maps.Clone(tree.synced), maps.Clone(tree.recorded), maps.Clone(tree.isUncertain),
+		maps.Clone(tree.isBesideOldEdit), tree.hasUnseenRestore,
 	}
 }
 
 func (t *modelTree) markRestored(directory string) {
 	t.hasUnseenRestore = true
-	t.markUncertain(directory)
-}
-
-func (t *modelTree) markUncertain(directory string) {
 	for _, name := range listNames(directory) {
 		t.isUncertain[name] = true
 	}
@@ -236,7 +235,9 @@ func (m *model) runCommand(index int, c command) int {
 		// An edit that a touch has moved to the past equals a draft from a backup.
 		info, err := os.Stat(tree.path + "/" + name)
 		if err == nil && content != tree.synced[name] && info.ModTime().Before(time.Now().Add(-time.Hour)) {
-			tree.markUncertain(plan.GetParentName(name))
+			for _, sibling := range listNames(plan.GetParentName(name)) {
+				tree.isBesideOldEdit[sibling] = true
+			}
 		}
 	}
 	conflictCount := m.executeCommand(tree, c)
@@ -253,7 +254,9 @@ func (m *model) runCommand(index int, c command) int {
 			continue
 		}
 		m.requireNoLoss(index, c, change)
-		if tree.isUncertain[name] || c.stopAfter != 0 {
+		isInDoubt := tree.isBesideOldEdit[name] && conflictCount > 0 && change.oldLocal != tree.synced[name] &&
+			change.local == change.oldLocal && change.stored == change.oldStored
+		if tree.isUncertain[name] || c.stopAfter != 0 || isInDoubt {
 			mayConflict = true
 		} else if m.requireResult(tree, c, change, conflictCount) {
 			require.Positive(m, conflictCount, "the conflict of %s is not reported", name)
@@ -326,6 +329,7 @@ func (m *model) updateModel(index int, c command, n nameChange) {
 		tree.isUncertain[n.name] = true
 	case n.local == n.stored:
 		tree.synced[n.name], tree.isUncertain[n.name] = n.local, tree.isUncertain[n.name] && c.name != ""
+		tree.isBesideOldEdit[n.name] = false
 		if n.local != "" {
 			tree.recorded[n.name] = tree.recorded[n.name].add(n.local)
 		} else {
@@ -390,7 +394,8 @@ func (m *model) runSchedule(hasFaults bool) {
 	}()
 	for index := range m.copies {
 		m.copies[index] = &modelTree{
-			fmt.Sprint(m.directory, "/", index), map[string]contentSet{}, map[string]string{}, map[string]contentSet{}, map[string]bool{}, false,
+			fmt.Sprint(m.directory, "/", index), map[string]contentSet{}, map[string]string{}, map[string]contentSet{},
+			map[string]bool{}, map[string]bool{}, false,
 		}
 	}
 	for _, name := range modelDirectories {

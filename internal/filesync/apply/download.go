@@ -47,6 +47,7 @@ type Download struct {
 	getRetention func() time.Duration
 	// trashMutex excludes the downloads, whose files pass through the trash, while that is emptied.
 	trashMutex sync.RWMutex
+	writers    localfs.WriterIndex
 }
 
 // FetchFiles carries out the actions of files, or with isDryRun only lists them.
@@ -236,7 +237,7 @@ func (d *Download) newTarget(parent *os.Root, file *plan.File) *localfs.Target {
 	// A command on one entry has no directoryUpdate for its parent.
 	target := &localfs.Target{
 		Parent: parent, Name: path.Base(file.Name), Expected: file.Local, IsForced: d.Policy.Force,
-		IsSingle: file.Name == d.LocalName, WidensParent: file.Name == d.LocalName && d.Record.IsWorkingCopy(),
+		Writers: &d.writers, WidensParent: file.Name == d.LocalName && d.Record.IsWorkingCopy(),
 	}
 	if trash := d.Record.GetTrash(file.LocalPath); trash != nil {
 		target.ReserveTrash = func(states ...*plan.Local) (string, error) {

@@ -44,4 +44,4 @@ func flushMappedWrites(file *os.File) {
 // FindWriter never knows of a writer, because an ordinary process cannot take a lease here.
 func FindWriter(string) (isFound, isKnown bool) { return false, false }
 
-func hasWritableDescriptor(string) bool { return false }
+func listWritablePaths() map[string]bool { return nil }

@@ -94,15 +94,17 @@ func FindWriter(path string) (isFound, isKnown bool) {
 	return isFound, isFound || err == nil
 }
 
-// hasWritableDescriptor searches the processes that this account may inspect. It works on any filesystem, but takes milliseconds.
-func hasWritableDescriptor(path string) bool {
-	resolved, _ := ResolveDirectory(path)
+// listWritablePaths returns the files that the visible processes have open for writing.
+func listWritablePaths() map[string]bool {
+	paths := map[string]bool{}
 	links, _ := filepath.Glob("/proc/[0-9]*/fd/*")
-	return slices.ContainsFunc(links, func(link string) bool {
-		if target, err := os.Readlink(link); err != nil || target != resolved {
-			return false
+	for _, link := range links {
+		if target, err := os.Readlink(link); err == nil && filepath.IsAbs(target) {
+			// The permissions of the link are the access mode of the descriptor.
+			if info, err := os.Lstat(link); err == nil && info.Mode()&0o200 != 0 {
+				paths[target] = true
+			}
 		}
-		info, err := os.Lstat(link) // The permissions of the link are the access mode of the descriptor.
-		return err == nil && info.Mode()&0o200 != 0
-	})
+	}
+	return paths
 }

@@ -31,8 +31,8 @@ type Target struct {
 	// Expected is the state that the scan saw, or nil if the file was absent. Unless IsForced, any other state is ErrLocalEdit.
 	Expected *plan.Local
 	IsForced bool
-	// IsSingle means that the command has no other Target, and so can afford a search of the processes for a writer.
-	IsSingle bool
+	// Writers, unless nil, protects an open file that has neither a lease nor a trash.
+	Writers *WriterIndex
 	// WidensParent lets the download change a read-only Parent. Only one Target of a directory may do so at a time.
 	WidensParent bool
 	// ReserveTrash returns an unused absolute path, at which a file with one of states may lie. If it is nil, the old file is deleted.
@@ -111,7 +111,7 @@ func (t *Target) checkUnchanged() (*plan.Local, error) {
 		return current, nil // The trash keeps the later writes.
 	}
 	isOpen, isKnown := FindWriter(t.getPath(t.Name))
-	if isOpen || (!isKnown && t.IsSingle && t.ReserveTrash == nil && hasWritableDescriptor(t.getPath(t.Name))) {
+	if isOpen || (!isKnown && t.Writers != nil && t.ReserveTrash == nil && t.Writers.hasWriter(t.getPath(t.Name))) {
 		return current, ErrOpenForWriting
 	}
 	return current, nil

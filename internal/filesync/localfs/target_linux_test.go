@@ -154,7 +154,7 @@ func TestOnlyTheTemporariesOfTheGivenNamesAreRemoved(t *testing.T) {
 
 func openWithoutTrash(t *testing.T, flags int) (*Target, *os.File) {
 	target, _ := createTarget(t, func(string) {})
-	target.IsForced, target.IsSingle, target.ReserveTrash = true, true, nil
+	target.IsForced, target.Writers, target.ReserveTrash = true, new(WriterIndex), nil
 	file, err := os.OpenFile(target.getPath("file"), flags, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { file.Close() })
@@ -183,6 +183,9 @@ func TestOpenFileIsNotReplacedWithoutATrash(t *testing.T) {
 		target, _ = openWithoutTrash(t, os.O_RDONLY)
 		_, err = target.ReplaceFile(makeContent("download", nil))
 		require.NoError(t, err)
+		requireOnlyFile(t, target.getPath("file"), "download")
+		_, isKnown := FindWriter(target.getPath("file"))
+		require.Equal(t, hasLeases, isKnown)
 	}
 }
 
