@@ -20,7 +20,7 @@ func newLogCommand() *cobra.Command {
 		Use:   "log ALLOCATION[/PATH]",
 		Short: "Show the hash-linked history, newest first",
 		Long: `Show the hash-linked history, newest first. A change that was undone appears as a "rollback" record.
-With a PATH, only the changes that may affect that file or directory are shown.`,
+With a PATH, only the changes that may affect that file or directory are shown, without its locks.`,
 		ValidArgsFunction: completeArguments(completeRemote),
 		Args:              cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -55,6 +55,9 @@ func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter
 }
 
 func affectsPath(change client.LogChange, path string) bool {
+	if change.Kind == "set-lock" {
+		return false // The renewals of a lock would outnumber the saves.
+	}
 	prefix := storedtree.MakePrefix(path)
 	matches := func(changed string) bool {
 		return isWithinPath(changed, path) || (isPrefixChange(change) && strings.HasPrefix(prefix, changed))

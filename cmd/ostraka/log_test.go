@@ -22,5 +22,6 @@ func TestLogOfAPathKeepsRollbacks(t *testing.T) {
 
 func TestLogOfAPathHasItsSymbolicLink(t *testing.T) {
 	require.True(t, affectsPath(client.LogChange{Kind: "put", Path: "latest" + posixattr.LinkSuffix}, "latest"))
+	require.False(t, affectsPath(client.LogChange{Kind: "set-lock", Path: "latest"}, "latest"))
 	require.False(t, affectsPath(client.LogChange{Kind: "put", Path: "latest-take" + posixattr.LinkSuffix}, "latest"))
 }
