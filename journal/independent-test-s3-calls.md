@@ -19,9 +19,19 @@ It used two real gateways, and a loopback proxy that drops a response and sends 
   replaced or deleted the other save, in 6 of 8 kinds of write. That exemption is needed only for a condition or `last-writer-wins`, and now applies only there.
 - **A caller without a key still kept its connection**, for all 150 s of the trial: with a refused request every 5 s, or with a steady body. A failed authentication now ends the connection.
 
-## Not fixed
+## Fixed afterwards
 
-- boto3 sends its body 1 s after an unanswered `Expect: 100-continue`. The kernel keeps only the later arrival time, so a write to a paused gateway replaced a save of that second, in 2 of 2 trials.
-  Its client was still waiting, so the order is valid. Counting from the start of the pause would give sequential saves false conflicts.
-- `ffmpeg -update 1` sends overlapping PUTs to one key, and ignores each 409. The last frame was not the stored one in 5 of 5 runs, and in 0 of 5 with `last-writer-wins`.
-- The answer to a repeated copy or completion has the ETag, but no checksum, which the recorded result lacks. A completion after such a part copy succeeds.
+**`ffmpeg -update 1` lost its last frame**, in 5 of 5 runs: its PUTs to one key overlap, and it ignores each 409.
+
+| Option | Verdict |
+|---|---|
+| No conflict check for ffmpeg | It would replace other users' saves, and an earlier frame could still win |
+| Order all writes whose clients have closed | The close of a large frame waits behind its unread body |
+| Restart a PUT's time when its predecessor ends | A pause of the gateway would hide a conflict |
+| Order ffmpeg's PUTs by connection, and raise each base version to its predecessor's (chosen) | The last of 200 small or 30 large frames is stored, over HTTP and HTTPS |
+
+**A write to a paused gateway replaced a save of its first second**, in 2 of 2 trials. boto3 sends its body 1 s after an unanswered `Expect: 100-continue`, and the kernel keeps only the later arrival time.
+Counting from the start of the pause would give sequential saves false conflicts. But a body that nobody has asked for shows that its client has waited, so such a request now begins 0.95 s earlier.
+A client that sends the header without waiting can get a false conflict during a pause. A body that arrives gradually still counts from its last packet, which the fault model lists.
+
+**The answer to a repeated copy or completion had no checksum**, which the recorded result lacks. The gateway now reads it from that version of the file, or from the part. It is omitted only if that is gone.

@@ -24,7 +24,7 @@ import (
 func TestCommandAndTools(t *testing.T) {
 	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
 		"BadArguments": testBadArguments, "Fstab": testFstab, "Metrics": testMetrics, "S3": testS3, "CLI": testCLI,
-		"Archivers": testArchivers, "Git": testGit, "FFmpeg": testFFmpeg,
+		"Archivers": testArchivers, "Git": testGit, "FFmpeg": testFFmpeg, "DownloadBesideWriter": testRecursiveDownloadKeepsAnOpenFile,
 	})
 }
 
@@ -146,4 +146,17 @@ func testFFmpeg(t *testing.T, f *fixture) {
 	const encode = `ffmpeg -v error -f lavfi -i testsrc=duration=1 -c:v mpeg4 -threads 1 -movflags +faststart cut.mp4 frame%03d.png`
 	f.first.requireScript(encode)
 	require.Equal(t, f.first.requireScript("cd "+t.TempDir()+"; "+encode+"; cksum *"), f.second.requireScript("cksum *"))
+}
+
+// A mount grants no lease, so the command must find the writer among the processes.
+func testRecursiveDownloadKeepsAnOpenFile(t *testing.T, f *fixture) {
+	f.first.requireScript("mkdir source target; echo stored >source/file; echo draft >target/file")
+	file, err := os.OpenFile(f.first.directory+"/target/file", os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	result := f.Cluster.Run("get", "-r", "--no-record", "--force", f.GetName()+"/source", f.first.directory+"/target")
+	require.Contains(t, result.Stderr, "open for writing")
+	writeText(t, file, "save")
+	require.NoError(t, file.Close())
+	require.Equal(t, "draft\nsave", f.second.requireScript("cat target/file"))
 }

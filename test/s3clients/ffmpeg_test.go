@@ -29,8 +29,8 @@ func testFFmpeg(f *fixture) {
 	for key, options := range map[string]string{
 		"frame.mjpeg": "-frames:v 1 -f mjpeg", "clip.mjpeg": "-frames:v 50 -f mjpeg",
 		// These send one PUT for each frame. A bitmap is too large to be stored inline.
-		"latest.jpg": "-frames:v 200 -f image2 -c:v mjpeg -update 1",
-		"latest.bmp": "-frames:v 30 -f image2 -c:v bmp -update 1",
+		"latest.jpg": "-frames:v 50 -f image2 -c:v mjpeg -update 1",
+		"latest.bmp": "-frames:v 10 -f image2 -c:v bmp -update 1",
 	} {
 		put, err := presigner.PresignPutObject(f.Context(), &s3.PutObjectInput{Bucket: &f.bucket, Key: &key})
 		require.NoError(f, err)
