@@ -21,11 +21,16 @@ A write's age stopped when it was sent. The simulator could not see this: its to
 The sum is an upper bound, so it causes no false conflict. It is late by one travel time, and by a thousandth of the time since the last reply.
 Two cases remain. An origin's first request to a run of a home has no bound. An origin whose two clocks both stood still can get false conflicts until the next reply.
 
+## Found: an inexact promise
+
+The guarantees said that a command's writes begin when it starts. A paused `put -r --force` of 3,000 files replaced a colleague's later save of a file whose turn had not come.
+That is what the flag asks for, so the guarantees now say so. The command also completed across a restart of all members.
+
 ## What held
 
 | Experiment | Result |
 |---|---|
-| `TestConflictsMatchOverlapsDuringFaults`: 8 Go clients save and delete 4 paths during 42 faults. These pause 3 or 4 members or a gateway, kill a gateway beside 4 paused members, or kill 3 or all members | 32,484 successes and 4,469 conflicts. Each conflict had an overlapping write. Two successes overlapped by at most 55 ms |
+| `TestConflictsMatchOverlapsDuringFaults`: 8 Go clients save and delete 4 paths during 42 faults. These pause 3 or 4 members or a gateway, kill a gateway beside 4 paused members, or kill 3 or all members | 32,484 successes and 4,469 conflicts. Each conflict had an overlapping write. Two successes overlapped by at most 55 ms. After the fix: 19,810, 5,040 and 23 ms |
 | A cluster of the previous release is killed under load, with 3 members far behind, a fourth paused, and prunes running. It restarts with format 3 | All 128 keys are right, also from 6 nodes that include those four. All members reach one hash |
 | The same with full disks, and without the paused member | A deletion frees the space, and saves resume |
 | Uploads that are open across the upgrade. Their paths were overwritten, deleted, or created and deleted, with retentions of 1 s and a day | The 8 that should conflict do, and the 2 others complete, in both runs |
@@ -40,4 +45,4 @@ The deleted test of a readmitted node's report needs no replacement: a report no
 
 ## Not tried
 
-Handovers or cache eviction beside slow writes, overload, a long `put -r --force` across restarts, and the CPU cost of SHA-256.
+Handovers or cache eviction beside slow writes, overload, and the CPU cost of SHA-256.

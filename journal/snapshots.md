@@ -49,7 +49,7 @@ A diff merges two listings. One that costs only as much as the changes needs an 
 ## Evidence
 
 - The model of the state machine keeps a full copy of each version, and finds the live blobs by reachability. Six seeds mix snapshots, copies and restores with prunes and undone batches.
-- The simulator checks after each decided batch that each snapshot still has the files and blobs of its version. Its 100 schedules rebuilt 755 fragments, installed 78 state transfers, and released pinned files 81 times.
+- The simulator checks after each decided batch that each snapshot still has the files and blobs of its version. Its 100 schedules rebuilt 755 fragments, installed 78 state transfers, and released pinned files 81 times. 2,000 further seeds passed.
 - The creation of a snapshot reads one key, and writes two besides the batch's record.
 
 Two runs of the Go client on a local cluster with 200,000 files, with fsync and TLS. The load average was about 150 on 32 cores, so only the ratios mean much.
