@@ -39,6 +39,7 @@ Bases of files that were only written also end, or one leftover temporary file w
 - The naive model of the state machine now has range writes and locks, and so has the simulator, with the retry deadline. 600 schedules had no violation.
   An earlier one failed in the checker, which accepted a confirmation after the commit from a repeated copy, but not from a repeated range write.
 - The fault test ran all 29 episodes with 3 mounts: 134 faults, 84,184 operations on mounts, 5,770 conflicts that each had their copy, and no violation.
+  A build without the fencing of lock holders lost acknowledged writes in both runs of three `mount-lease` episodes. A run of one without only the lease conditions found no violation.
 
 A mount by a user other than root remains untested, because the machine's `/dev/fuse` has mode 0600.
 

@@ -104,11 +104,9 @@ func (i *injector) disableMounts() {
 	i.sleepBetween(500*time.Millisecond, 2*time.Second)
 }
 
-// expireLeases takes out all mounts but one, until that has broken their locks.
+// expireLeases pauses all mounts but one, until that has broken their locks.
 func (i *injector) expireLeases() {
-	mounts := shuffleElements(i.random, i.mounts)
-	i.pauseProcess(mounts[1])
-	i.disableProcesses(mounts[2:])
+	i.injectIntoEach(shuffleElements(i.random, i.mounts)[1:], i.pauseProcess)
 	i.sleepBetween(leaseDuration+time.Second, leaseDuration+3*time.Second)
 	i.healAllFaults()
 	i.sleep(time.Second)
