@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -23,6 +26,14 @@ const (
 
 // Inspection is each member's own account of an allocation, by slot.
 type Inspection struct {
+	Members []MemberReport `json:"members"`
+	// DataGroups has the other groups that store content of the allocation.
+	DataGroups []DataGroupReport `json:"data_groups,omitempty"`
+}
+
+// DataGroupReport is each member's account of an allocation's content in another group. Versions count the changes of that content.
+type DataGroupReport struct {
+	Group   uint32         `json:"group"`
 	Members []MemberReport `json:"members"`
 }
 
@@ -43,6 +54,21 @@ type MemberReport struct {
 // Inspect asks each member directly. It changes nothing, and needs no quorum.
 func (a *Allocation) Inspect(ctx context.Context) (Inspection, error) {
 	inspected, err := a.inspectMembers(ctx)
+	var inspections errgroup.Group
+	if len(inspected.locations) > 0 {
+		inspected.DataGroups = make([]DataGroupReport, len(inspected.locations))
+	}
+	for index, location := range inspected.locations {
+		inspections.Go(func() error {
+			if err := a.getEngine().GetControl().LoadGroupOf(ctx, location.ID); err != nil {
+				return err
+			}
+			data, err := a.inspectGroup(ctx, location.ID)
+			inspected.DataGroups[index] = DataGroupReport{Group: uint32(location.ID.Group), Members: data.Members}
+			return err
+		})
+	}
+	err = cmp.Or(err, inspections.Wait())
 	return inspected.Inspection, a.wrapError("inspect", "", err)
 }
 
@@ -57,6 +83,8 @@ type inspectedGroup struct {
 	Inspection
 	id    cluster.AllocationID
 	group *cluster.Group
+	// locations is the longest list that a member has reported.
+	locations []history.Location
 }
 
 func (a *Allocation) inspectMembers(ctx context.Context) (inspectedGroup, error) {
@@ -78,10 +106,11 @@ func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID) 
 		node := cmp.Or(clusterMap.Nodes[member.Node], &cluster.Node{Name: fmt.Sprintf("node ID %d", member.Node)})
 		members[slot] = MemberReport{Node: node.Name, State: memberDown, Error: fmt.Sprintf("no reply within %v", inspectTimeout)}
 	}
-	if err := collectReports(ctx, members, a.askMembers(group, id)); err != nil {
+	inspected := inspectedGroup{Inspection: Inspection{Members: members}, id: id, group: group}
+	if err := inspected.collectReports(ctx, a.askMembers(group, id)); err != nil {
 		return inspectedGroup{}, err
 	}
-	return inspectedGroup{Inspection{Members: members}, id, group}, nil
+	return inspected, nil
 }
 
 // isLost reports whether the allocation can never commit again: a removed
@@ -124,8 +153,8 @@ func (a *Allocation) askMembers(group *cluster.Group, id cluster.AllocationID) <
 	return replies
 }
 
-func collectReports(ctx context.Context, members []MemberReport, replies <-chan *memberReply) error {
-	timeout, deniedCount := time.After(inspectTimeout), 0
+func (g *inspectedGroup) collectReports(ctx context.Context, replies <-chan *memberReply) error {
+	members, timeout, deniedCount := g.Members, time.After(inspectTimeout), 0
 	for range members {
 		select {
 		case <-ctx.Done():
@@ -140,6 +169,9 @@ func collectReports(ctx context.Context, members []MemberReport, replies <-chan 
 				}
 			}
 			members[received.slot] = makeMemberReport(members[received.slot].Node, received)
+			if received.err == nil && len(received.reply.Locations) > len(g.locations) {
+				g.locations = received.reply.Locations
+			}
 		}
 	}
 	return nil

@@ -11,6 +11,20 @@ import (
 // UnlimitedRetention is the Settings.Retention that keeps every version.
 const UnlimitedRetention time.Duration = math.MaxInt64
 
+// Placement says whether an allocation stores the content of its large files in other groups than its own. The zero value acts as
+// PlacementSingle.
+type Placement = history.Placement
+
+// The values of SettingsUpdate.Placement.
+const (
+	// PlacementSingle keeps new content on the allocation's own 10 nodes.
+	PlacementSingle = history.PlacementSingle
+	// PlacementAuto spreads new content once the allocation takes 2% of a member, or a member lacks space.
+	PlacementAuto = history.PlacementAuto
+	// PlacementSpread spreads new content at any size.
+	PlacementSpread = history.PlacementSpread
+)
+
 // Settings are the replicated options of an allocation.
 type Settings struct {
 	// LastWriterWins turns ErrConcurrentWrite off. Conditions still apply. It is off by default, because one of two overlapping
@@ -24,7 +38,8 @@ type Settings struct {
 	ReadOnly         bool             `json:"read_only,omitempty"`
 	SnapshotSchedule SnapshotSchedule `json:"snapshot_schedule,omitzero"`
 	// TotalQuotaBytes limits Summary.StoredByteCount, which includes earlier versions and snapshots. It is 0 for no limit.
-	TotalQuotaBytes int64 `json:"total_quota_bytes,omitempty"`
+	TotalQuotaBytes int64     `json:"total_quota_bytes,omitempty"`
+	Placement       Placement `json:"placement,omitzero"`
 }
 
 // SettingsUpdate changes the settings whose fields are not nil.
@@ -35,6 +50,7 @@ type SettingsUpdate struct {
 	ReadOnly         *bool             `json:"read_only,omitempty"`
 	SnapshotSchedule *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
 	TotalQuotaBytes  *int64            `json:"total_quota_bytes,omitempty"`
+	Placement        *Placement        `json:"placement,omitempty"`
 }
 
 // Summary is the state of an allocation at one version.
@@ -49,9 +65,11 @@ type Summary struct {
 	// StoredByteCount is the size of all content, with that of earlier versions, before erasure coding. Shared content counts once.
 	// RetainedByteCount is the sum of the sizes of the earlier versions.
 	// Both are -1 for an allocation of an earlier format, until about a minute after the upgrade.
-	StoredByteCount   int64    `json:"stored_bytes"`
-	RetainedByteCount int64    `json:"retained_bytes"`
-	Settings          Settings `json:"settings"`
+	StoredByteCount   int64 `json:"stored_bytes"`
+	RetainedByteCount int64 `json:"retained_bytes"`
+	// SpreadByteCount is the part of StoredByteCount that other groups store.
+	SpreadByteCount int64    `json:"spread_bytes,omitempty"`
+	Settings        Settings `json:"settings"`
 }
 
 // GetSummary returns the allocation's version, usage and settings.
@@ -64,6 +82,7 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 	settings := Settings{
 		LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention(),
 		ReadOnly: state.Settings.ReadOnly, SnapshotSchedule: state.Settings.SnapshotSchedule, TotalQuotaBytes: state.Settings.TotalQuotaBytes,
+		Placement: state.Settings.Placement,
 	}
 	usage := state.Usage
 	if !usage.IsCounted && answer.Version > 0 {
@@ -72,7 +91,7 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 	return Summary{
 		Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes,
 		UploadByteCount: state.UploadBytes, StoredByteCount: usage.GetTotalBytes(), RetainedByteCount: usage.RetainedBytes,
-		Settings: settings,
+		SpreadByteCount: usage.RemoteBytes, Settings: settings,
 	}, nil
 }
 

@@ -1,6 +1,6 @@
 # Data allocations
 
-Status: the history, the collector and the write and read paths exist, and are simulated. Nothing creates a data allocation yet, so no cluster has one.
+Status: `allocation set --placement auto|spread` turns them on. They are off by default until [the remaining steps](#what-remains) are done.
 
 ## Problem
 
@@ -52,7 +52,38 @@ The model has no fragments. Relocation is modelled, but not built.
 Three in four schedules of `TestSeveralGroups` give one allocation two data allocations, and run the production code under all faults. Whole groups are cut off too.
 After each decided batch, every remote blob that the owner names must be in its data allocation. At rest, those have no other blob, and are deleted exactly if the owner is. The simulator alone detects the eight mutants of these rules.
 
-`TestContentInADataAllocation` runs one life cycle on real processes, with a data allocation that the test itself sets up. Its 10 nodes are members of both groups, so they have both in their maps.
+## Catalog, grants and plans
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the catalog has the owner | In the name, `data@OWNER@ID`. Nodes' copies, digests, backups and recovery then carry it unchanged, and a member can derive it from its replica | A field needs its own merge rule in each of those, and an index |
+| Grants | The controllers add a key's data allocations to its grants when a node or gateway fetches it. Those fetch again before they deny | A lookup of the owner after each denial would double the cost of refused requests |
+| Other groups on a node | A separate directory, for the node's role as a client, that looks a group up while it is in use | A node records its map for recoveries, and derives its memberships from it |
+| Who adds a location | The owner's members ask the controllers after each change, and commit the plan | The controllers have no client of the data path |
+| Free space | The plan has a weight from 0 to 10 for each location. A save's base read returns them | Asking the controllers puts them on the data path |
+| Deletion of the owner | Its responsible member deletes the data allocations at once. Their hourly check remains as a fallback | Deleting on the catalog's tombstone would need no committed deletion. After a lost owner, an admin names each |
+
+In the planner alone, one allocation on 100 equal nodes reaches a mean fill of 97% before the first node is full, with 16 data groups and no move of a slot.
+On 20 real nodes of 32 MiB, one allocation stored 194 MiB without a refusal, where one group holds less than 192 MiB.
+
+## Rounds
+
+A local save confirms and commits. A spread one confirmed, stored, confirmed and committed. The store now runs inside the owner's first confirmation, in all locations at once, and its own confirmation counts for both.
+A store that takes over 500 ms, and each further attempt, confirms again. The simulator's check of confirmations is unchanged.
+
+| Commit, counted on a fake network | Rounds |
+|---|---|
+| Local | 2 |
+| Spread | 3 |
+| Spread, with a slow store | 4 |
+
+A process without a reserved range needs one more before the upload, so a single `ostraka put` pays two, and a third for the seal at its exit.
+
+A stream cannot be read twice, so the fallback keeps a copy of the first window of stripes. A dead or full group fails within that window.
+
+## The fault test
+
+Two runs with `--spread` covered 21 of its episodes, with drains, replacements and restored controllers: 35,856 operations, 95 faults and no violation.
 
 ## Smaller decisions
 
@@ -63,10 +94,9 @@ After each decided batch, every remote blob that the owner names must be in its 
 
 ## What remains
 
-1. The catalog creates data allocations, commits `ChangeSetOwner` and then `ChangeAddLocation`, and hides them from listings.
-2. A node's map must supply other groups on demand. Without that the collector waits, and deletes nothing.
-3. A deleted owner's group must stay until its data allocations are deleted, because they need its answer.
-4. Data nodes check the owner's grant, and refuse users' listings and logs, which would reveal the blob IDs of earlier versions.
-5. A query for the locations, and a policy in the engine that reserves ranges ahead, sets `UploadRequest.Placement`, and falls back to a new local blob if a data group fails. Today such a failure fails the upload.
-6. A save confirms twice, and stores in its data allocations one after another. That is two more rounds than a local save for one location, where one is the goal.
-7. The status and the scrub attribute a lost blob to the owner's path. Then relocation, and the fault test on real processes.
+1. Relocation of existing blobs. Until then a full group recovers only through deletions or moves of slots.
+2. Files from 16 KiB should spread while the owner's group lacks space, and `auto` should also react to load.
+3. The fault test has 10 nodes, so its data groups share all nodes with their owners, and it does not check for leaked space. Only the simulator and three scenarios on 20 nodes cut off a whole data group.
+4. A user with a write grant and a modified client can store blobs without a reservation. They escape the quota until the owner is deleted.
+5. No test covers a spread upload of several blobs on real processes, or the deletion of an orphan by name.
+6. An independent test, and measurements of latency. Then `auto` can become the default; `deleteDataAllocations` assumes that the default has no data allocation.

@@ -2,121 +2,232 @@ package test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/engine/deadline"
-	"github.com/picoleta/ostraka/internal/engine/router"
-	"github.com/picoleta/ostraka/internal/engine/staging"
-	"github.com/picoleta/ostraka/internal/engine/transfer"
-	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/testing/apitest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
-	"github.com/picoleta/ostraka/internal/transport/clock"
-	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
-// spreadWriter makes "data" a data allocation of "owner", and writes to both.
-type spreadWriter struct {
-	t           *testing.T
-	router      *router.Router
-	stager      *staging.Stager
-	owner, data cluster.AllocationID
+// spreadCluster has the allocation "film", whose placement may spread.
+type spreadCluster struct {
+	*clustertest.Cluster
+	t       *testing.T
+	film    *client.Allocation
+	control *api.Client
+	files   map[string][]byte
 }
 
-func newSpreadWriter(t *testing.T, c *clustertest.Cluster) *spreadWriter {
+func startSpreadCluster(t *testing.T, placement string, options clustertest.Options) *spreadCluster {
+	c := clustertest.Start(t, options)
+	c.WaitHealthy()
 	control, err := apitest.Connect(t.Context(), c.GetManifest().Config)
 	require.NoError(t, err)
 	t.Cleanup(control.Close)
-	resolveID := func(name string) cluster.AllocationID {
-		allocation, err := control.ResolveAllocation(t.Context(), name)
-		require.NoError(t, err)
-		return allocation.ID
+	s := &spreadCluster{Cluster: c, t: t, film: createAllocation(t, c, "film"), control: control, files: map[string][]byte{}}
+	c.MustRun("allocation", "set", "film", "--placement", placement)
+	if placement == "spread" {
+		s.waitForDataGroups()
 	}
-	nodes := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: control.ResolveNode})
-	t.Cleanup(nodes.Close)
-	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: control.ResolveGateway})
-	t.Cleanup(gateways.Close)
-	environment := clock.NewEnvironment(nodes, control)
-	config := router.Config{Environment: environment, Gateways: gateways, ListGateways: control.ListCachedGateways, CoordinatorCapacity: 8}
-	w := &spreadWriter{t, router.New(config), staging.NewStager(environment), resolveID("owner"), resolveID("data")}
-	w.commitChange(w.data, history.Change{Kind: history.ChangeSetOwner, Spread: &history.SpreadChange{Peer: w.owner}}, history.StatusOK)
-	w.commitChange(w.owner, history.Change{Kind: history.ChangeAddLocation, Spread: &history.SpreadChange{Peer: w.data}}, history.StatusOK)
-	return w
+	return s
 }
 
-func (w *spreadWriter) commitChange(allocation cluster.AllocationID, change history.Change, expected history.Status) {
-	write, done := router.Write{Allocation: allocation}, make(chan error, 1)
-	write.Submission.Operation.Changes = []history.Change{change}
-	if change.Kind == history.ChangePut {
-		write.Submission.Operation.Conditions = []history.Condition{{Kind: history.ConditionAbsent, Path: change.Path}}
-	}
-	var status history.Status
-	w.stager.Commit(w.router, write, func(result history.Result, err error) {
-		status = result.Status
-		done <- err
+func (s *spreadCluster) waitForDataGroups() (groups []client.DataGroupReport) {
+	waitUntilTrue(s.t, "the allocation has four data groups", func() bool {
+		inspection, err := s.film.Inspect(s.t.Context())
+		groups = inspection.DataGroups
+		return err == nil && len(groups) >= 4
 	})
-	require.NoError(w.t, <-done)
-	require.Equal(w.t, expected, status)
+	return groups
 }
 
-// createFile stores the first two stripes of content in the data allocation, and seals their range.
-func (w *spreadWriter) createFile(path string, content []byte, expected history.Status) {
-	var reservation *staging.Reservation
-	done := make(chan error, 1)
-	w.stager.ReserveRange(w.router, w.owner, w.data, 2, func(reserved *staging.Reservation, err error) {
-		reservation = reserved
-		done <- err
-	})
-	require.NoError(w.t, <-done)
-	body := &transfer.StagedBody{Allocation: w.owner}
-	defer body.ForgetBlobs(w.stager)
-	etag, err := body.Upload(w.t.Context(), transfer.UploadRequest{
-		Stager: w.stager, Deadline: new(deadline.Deadline), Body: bytes.NewReader(content), StripesPerBlob: 1, Placement: reservation.PlaceBlob,
-	})
-	require.NoError(w.t, err)
-	put := history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: body.Size, ETag: etag, Staged: body.Blobs}}
-	w.commitChange(w.owner, put, expected)
-	reservation.SealRange(w.router, func(err error) { done <- err })
-	require.NoError(w.t, <-done)
-}
-
-func TestContentInADataAllocation(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
-	owner, data := createAllocation(t, c, "owner"), createAllocation(t, c, "data")
-	waitForBlobCount := func(expected int64) {
-		waitUntilTrue(t, "the data allocation has only the referenced blobs", func() bool {
-			summary, err := data.GetSummary(t.Context())
-			return err == nil && summary.FileCount == expected
-		})
-	}
-	w := newSpreadWriter(t, c)
-	contents := map[string][]byte{"small": makeContent("small", 1000), "large": makeContent("large", 3*erasure.StripeSize)}
-	for path, content := range contents {
-		w.createFile(path, content, history.StatusOK)
-	}
-	w.createFile("small", []byte("refused"), history.StatusConditionFailed)
-	waitForBlobCount(3)
-
-	c.MustRun("cp", "owner/large", "owner/copy")
-	contents["copy"] = contents["large"]
-	c.WaitHealthy()
-	c.Kill(getMembers(t, owner)[:2]...)
-	for _, reader := range newFrontends(t, c, "owner") {
-		for path, expected := range contents {
-			content, err := reader.get(path)
-			require.NoError(t, err)
-			requireContent(t, expected, content, reader.name)
+func (s *spreadCluster) listDataNames(groups []client.DataGroupReport) (names []string) {
+	for _, group := range groups {
+		for entry, err := range s.control.ScanAllocations(s.t.Context(), api.AllocationQuery{Group: cluster.GroupID(group.Group)}) {
+			require.NoError(s.t, err)
+			names = append(names, entry.Name)
 		}
 	}
+	return names
+}
 
-	c.MustRun("rm", "owner/small")
-	c.MustRun("rm", "owner/large")
-	c.MustRun("allocation", "set", "owner", "--retention", "0", "--force")
-	waitForBlobCount(2)
-	requireFiles(t, c, "owner", map[string][]byte{"copy": contents["copy"]})
+func (s *spreadCluster) getSummary() client.Summary {
+	summary, err := s.film.GetSummary(s.t.Context())
+	require.NoError(s.t, err)
+	return summary
+}
+
+// putRemoteFile repeats a save that fell back to the allocation's own group, as it does on a slow machine.
+func (s *spreadCluster) putRemoteFile(path string, put func(path string, content []byte, ifAbsent bool) error) {
+	s.files[path] = makeContent(path, stagedSize)
+	waitUntilTrue(s.t, "a save of "+path+" is spread", func() bool {
+		before := s.getSummary().SpreadByteCount
+		require.NoError(s.t, put(path, s.files[path], false))
+		return s.getSummary().SpreadByteCount > before
+	})
+}
+
+func (s *spreadCluster) waitUntilOnlyFilesAreStored(expectedBytes int64) {
+	s.MustRun("allocation", "set", "film", "--retention", "0", "--force")
+	waitUntilTrue(s.t, "the groups store only the current files", func() bool {
+		usage, err := s.control.ListUsage(s.t.Context(), api.UsageQuery{})
+		return err == nil && len(usage) == 1 && usage[0].StoredBytes == expectedBytes && usage[0].GroupCount > 4
+	})
+}
+
+func TestLifeCycleOfASpreadAllocation(t *testing.T) {
+	t.Parallel()
+	s := startSpreadCluster(t, "spread", clustertest.Options{Nodes: 20})
+	groups := s.waitForDataGroups()
+	dataNames := s.listDataNames(groups)
+	for index, writer := range newFrontends(t, s.Cluster, "film") {
+		s.putRemoteFile([]string{"cli", "go", "s3"}[index], writer.put)
+	}
+	s.checkGrants()
+	copyRangeAsPart(t, s.Cluster, "s3", "part", 10, 100_000)
+	s.files["part"] = s.files["s3"][10:100_000]
+	s.MustRun("cp", "film/cli", "film/copy")
+	s.files["copy"] = s.files["cli"]
+	requireFiles(t, s.Cluster, "film", s.files)
+	require.Error(t, s.NewClient().DeleteAllocation(t.Context(), dataNames[0], client.DeleteAllocationOptions{Force: true}))
+
+	s.Kill(controllerNames...)
+	s.Wipe(controllerNames...)
+	s.Start(controllerNames...)
+	waitUntilRecovered(t, s.Cluster)
+	require.Equal(t, dataNames, s.listDataNames(groups))
+	require.Regexp(t, `^[^\n]* film\n$`, s.MustRun("allocation", "list"))
+
+	// The refused save has stored its blob. The client seals that range when it closes.
+	connection := s.NewClient()
+	options := client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+	batch := connection.Allocation("film").NewBatch()
+	require.NoError(t, batch.Put(t.Context(), "copy", bytes.NewReader(s.files["go"]), options))
+	_, err := batch.Commit(t.Context())
+	require.Error(t, err)
+	for _, path := range []string{"cli", "go", "s3"} {
+		s.MustRun("rm", "film/"+path)
+		delete(s.files, path)
+	}
+	require.NoError(t, connection.Close())
+	s.waitUntilOnlyFilesAreStored(3 * stagedSize)
+	requireFiles(t, s.Cluster, "film", s.files)
+
+	s.MustRun("allocation", "delete", "film", "--force")
+	waitUntilTrue(t, "the data allocations are deleted", func() bool { return len(s.listDataNames(groups)) == 0 })
+}
+
+func (s *spreadCluster) checkGrants() {
+	openFilm := func(access client.Access) *client.Allocation {
+		key, err := s.NewClient().CreateKey(s.t.Context(), client.KeyOptions{Grants: map[string]client.Access{"film": access}})
+		require.NoError(s.t, err)
+		config := s.GetClientConfig()
+		config.AccessKey, config.SecretKey = key.ID, key.Secret
+		connection, err := client.Open(s.t.Context(), config)
+		require.NoError(s.t, err)
+		s.t.Cleanup(func() { _ = connection.Close() })
+		return connection.Allocation("film")
+	}
+	writer := openFilm(client.AccessWrite)
+	s.putRemoteFile("user", func(path string, content []byte, _ bool) error {
+		_, err := writer.PutBytes(s.t.Context(), path, content, client.PutOptions{})
+		return err
+	})
+	content, _, err := openFilm(client.AccessRead).Get(s.t.Context(), "user")
+	require.NoError(s.t, err)
+	requireContent(s.t, s.files["user"], content, "the file of the user")
+}
+
+// copyRangeAsPart stores bytes from start to end of source, in the allocation "film", as the only part of target.
+func copyRangeAsPart(t *testing.T, c *clustertest.Cluster, source, target string, start, end int) {
+	config, ctx, bucket, key := c.GetClientConfig(), t.Context(), aws.String("film"), aws.String(target)
+	sdk := newS3Client(c, 0, config.AccessKey, string(config.SecretKey))
+	upload, err := sdk.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
+	require.NoError(t, err)
+	part, err := sdk.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
+		Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: aws.Int32(1),
+		CopySource: aws.String("film/" + source), CopySourceRange: aws.String(fmt.Sprintf("bytes=%d-%d", start, end-1)),
+	})
+	require.NoError(t, err)
+	parts := []types.CompletedPart{{PartNumber: aws.Int32(1), ETag: part.CopyPartResult.ETag}}
+	_, err = sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	require.NoError(t, err)
+}
+
+func TestAutomaticPlacementExceedsTheCapacityOfOneGroup(t *testing.T) {
+	t.Parallel()
+	const capacityMiB, fileMiB = 32, 2
+	environment := []string{fmt.Sprintf("OSTRAKA_CAPACITY=%dMiB", capacityMiB)}
+	s := startSpreadCluster(t, "auto", clustertest.Options{Nodes: 20, Controllers: 1, Environment: environment})
+	for index := range cluster.DataCount*capacityMiB/fileMiB + 1 {
+		path := fmt.Sprint(index)
+		s.files[path] = makeContent(path, fileMiB<<20)
+		putFile(t, s.film, path, s.files[path])
+		if index == 2 {
+			s.waitForDataGroups()
+		}
+	}
+	requireFiles(t, s.Cluster, "film", s.files)
+}
+
+func TestSavesContinueAndTheStatusNamesFilesWhenDataGroupsAreLost(t *testing.T) {
+	t.Parallel()
+	s := startSpreadCluster(t, "spread", clustertest.Options{Nodes: 20, Controllers: 1})
+	members := getMembers(t, s.film)
+	others := slices.DeleteFunc(listNodeNames(20), func(name string) bool { return slices.Contains(members, name) })
+	writers := newFrontends(t, s.Cluster, "film")
+	for index := range 24 {
+		s.putRemoteFile(fmt.Sprint("early/", index), writers[1].put)
+	}
+	s.Kill(others...)
+	saved := map[string][]byte{}
+	for index := range 9 {
+		path := fmt.Sprint("late/", index)
+		saved[path] = makeContent(path, stagedSize)
+		require.NoError(t, writers[index%len(writers)].put(path, saved[path], false))
+	}
+	requireFiles(t, s.Cluster, "film", saved)
+
+	s.Start(others...)
+	s.WaitHealthy()
+	requireFiles(t, s.Cluster, "film", s.files)
+	for _, name := range others {
+		zeroSegments(t, s.GetProcess(name).DataDirectory)
+	}
+	result := s.Run("scrub", "--wait")
+	requireExitCode(t, exitFailure, result)
+	waitUntilTrue(t, "the status names files of the owner", func() bool {
+		status, err := s.control.GetStatus(t.Context())
+		return err == nil && status.LostFiles > 0 && !slices.ContainsFunc(status.UnrebuildableFiles, func(file api.UnrebuildableFile) bool {
+			return file.Allocation != "film" || s.files[file.Path] == nil
+		})
+	})
+}
+
+func zeroSegments(t *testing.T, dataDirectory string) {
+	paths, err := filepath.Glob(filepath.Join(dataDirectory, "store", "segments", "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		segment, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		info, err := segment.Stat()
+		require.NoError(t, err)
+		_, err = segment.Write(make([]byte, min(info.Size(), 8<<20)))
+		require.NoError(t, errors.Join(err, segment.Close()))
+	}
 }

@@ -23,6 +23,9 @@ func TestFileOfSeveralBlobsSurvivesFourLosses(t *testing.T) {
 	c.MustRunJSON(&summary, "stat", "film")
 	require.EqualValues(t, len(contents["file"]), summary.StoredByteCount)
 	require.EqualValues(t, len(contents["file"]), summary.RetainedByteCount)
+	boundary := len(contents["file"]) - 1000
+	copyRangeAsPart(t, c, "file", "boundary", boundary-500, boundary+500)
+	contents["boundary"] = contents["file"][boundary-500 : boundary+500]
 	c.Kill(getMembers(t, allocation)[:4]...)
 	requireFiles(t, c, "film", contents)
 }

@@ -55,13 +55,21 @@ func inspectAllocation(command *cobra.Command, arguments []string) error {
 			return err
 		}
 		return printResult(command, inspection, func(output io.Writer) {
-			fmt.Fprintln(output, "SLOT\tNODE\tSTATE\tVERSION\tHISTORY HASH\tTENTATIVE BATCHES\tMISSING FRAGMENTS")
-			for slot, member := range inspection.Members {
-				fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\t%d\t%d\n", slot, escapeText(member.Node), member.State,
-					member.Version, abbreviateHash(member.HistoryHash), member.TentativeBatches, member.MissingFragments)
+			writeMembers(output, inspection.Members)
+			for _, data := range inspection.DataGroups {
+				fmt.Fprintf(output, "\ncontent in group %d:\n", data.Group)
+				writeMembers(output, data.Members)
 			}
 		})
 	})
+}
+
+func writeMembers(output io.Writer, members []client.MemberReport) {
+	fmt.Fprintln(output, "SLOT\tNODE\tSTATE\tVERSION\tHISTORY HASH\tTENTATIVE BATCHES\tMISSING FRAGMENTS")
+	for slot, member := range members {
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\t%d\t%d\n", slot, escapeText(member.Node), member.State,
+			member.Version, abbreviateHash(member.HistoryHash), member.TentativeBatches, member.MissingFragments)
+	}
 }
 
 func newAllocationDeleteCommand() *cobra.Command {
@@ -93,6 +101,7 @@ func newAllocationSetCommand() *cobra.Command {
 	var quota, totalQuota int64
 	var retention time.Duration
 	var schedule client.SnapshotSchedule
+	var placement client.Placement
 	var isForced, isReadOnly bool
 	command := &cobra.Command{
 		Use:               "set NAME",
@@ -109,6 +118,7 @@ func newAllocationSetCommand() *cobra.Command {
 			}
 			update.QuotaBytes = selectIfChanged(command, "quota", &quota)
 			update.TotalQuotaBytes = selectIfChanged(command, "total-quota", &totalQuota)
+			update.Placement = selectIfChanged(command, "placement", &placement)
 			update.ReadOnly = selectIfChanged(command, "read-only", &isReadOnly)
 			update.SnapshotSchedule = selectIfChanged(command, scheduleFlag, &schedule)
 			if command.Flags().Changed("retention") {
@@ -141,8 +151,11 @@ func newAllocationSetCommand() *cobra.Command {
 	flags.BoolVar(&isReadOnly, "read-only", false, "refuse all changes of files; --read-only=false permits them again")
 	flags.Var((*scheduleValue)(&schedule), scheduleFlag, "snapshots to create and keep, such as hourly=24,daily=30,weekly=8, or none")
 	flags.Lookup(scheduleFlag).DefValue = ""
+	flags.TextVar(&placement, "placement", placement,
+		"`mode` for new large files: single (on the allocation's 10 nodes), spread (on other groups), or auto (spread once it is large)")
+	flags.Lookup("placement").DefValue = ""
 	flags.BoolVar(&isForced, forceFlag, false, "permit --retention 0, and a number of minutes that destroys earlier versions")
-	command.MarkFlagsOneRequired("conflict-mode", "quota", "total-quota", "retention", "read-only", scheduleFlag)
+	command.MarkFlagsOneRequired("conflict-mode", "quota", "total-quota", "retention", "read-only", scheduleFlag, "placement")
 	return command
 }
 
@@ -177,6 +190,9 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 		}
 		if totalQuota := byteSize(summary.Settings.TotalQuotaBytes); totalQuota > 0 {
 			fmt.Fprintf(output, "total quota:\t%s (limits the stored bytes)\n", totalQuota.String())
+		}
+		if placement := summary.Settings.Placement; placement != 0 {
+			fmt.Fprintf(output, "placement:\t%v (%d stored bytes are in other groups)\n", placement, summary.SpreadByteCount)
 		}
 		if summary.Settings.ReadOnly {
 			fmt.Fprintln(output, "read-only:\tyes")

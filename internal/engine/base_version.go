@@ -22,6 +22,8 @@ type BaseVersion struct {
 	// allocation is zero unless a read has found the version.
 	allocation cluster.AllocationID
 	found      coordinator.Base
+	// locations take the write's new blobs.
+	locations []history.Location
 }
 
 func (b BaseVersion) hasVersion() bool { return b.allocation != cluster.AllocationID{} }
@@ -29,7 +31,7 @@ func (b BaseVersion) hasVersion() bool { return b.allocation != cluster.Allocati
 // readBaseVersion returns the base version of a write that began at startedAt. path is empty for a write to several paths.
 func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.Time) (base BaseVersion, err error) {
 	// A read of one path does not wait for the undecided writes to others.
-	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: true}
+	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: true, WithLocations: true}
 	if path == "" {
 		query.Kind = history.QueryState
 	}
@@ -48,7 +50,7 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 		if read.Answer.Deleted {
 			return ErrAllocationNotFound
 		}
-		base = BaseVersion{startedAt: startedAt, allocation: id, found: read.Base}
+		base = BaseVersion{startedAt: startedAt, allocation: id, found: read.Base, locations: read.Answer.Locations}
 		return nil
 	})
 	return base, err

@@ -139,12 +139,21 @@ func (h *Handle) abortBlobs(bodies []*transfer.StagedBody, cause error) {
 		errors.Is(cause, wire.ErrPermission) || errors.Is(cause, ErrAllocationNotFound) {
 		return
 	}
-	id, abort := bodies[0].Allocation, new(Mutation)
+	aborts := map[cluster.AllocationID]*Mutation{}
 	for _, body := range bodies {
-		for _, blob := range body.Blobs[:min(len(body.Blobs), history.MaxChanges-len(abort.Operation.Changes))] {
-			abort.AddChange(history.Change{Kind: history.ChangeAbortBlob, Blob: blob.ID})
+		for _, blob := range body.Blobs {
+			id := blob.GetAllocation(body.Allocation)
+			if aborts[id] = cmp.Or(aborts[id], new(Mutation)); len(aborts[id].Operation.Changes) < history.MaxChanges {
+				aborts[id].AddChange(history.Change{Kind: history.ChangeAbortBlob, Blob: blob.ID})
+			}
 		}
 	}
+	for id, abort := range aborts {
+		h.startAbort(id, abort)
+	}
+}
+
+func (h *Handle) startAbort(id cluster.AllocationID, abort *Mutation) {
 	if abort.Operation.Validate() != nil {
 		return
 	}

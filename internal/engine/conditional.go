@@ -27,7 +27,9 @@ func MakeInlineBody(data []byte) PreparedBody {
 
 // StageBody uploads a body that is not empty to the allocation id, for CommitConditional. It needs no base version.
 func (c Call) StageBody(ctx context.Context, id cluster.AllocationID, reader io.Reader) (*PreparedBody, error) {
-	body, err := c.stageStream(ctx, id, Stream{Reader: reader, omitsDigest: true}, omitAttributes)
+	locations, _ := c.engine.locations.GetLocations(id)
+	base := BaseVersion{allocation: id, locations: locations}
+	body, err := c.stageStream(ctx, base, Stream{Reader: reader, omitsDigest: true}, omitAttributes)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/blobcache"
 	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/spreading"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/clock"
@@ -60,7 +61,10 @@ type Engine struct {
 	env      *wire.Environment
 	router   *router.Router
 	stager   *staging.Stager
+	placer   *spreading.Placer
 	cache    *blobcache.Cache
+
+	locations spreading.LocationCache
 
 	// lifetime ends at Close, and bounds background work.
 	lifetime context.Context
@@ -98,6 +102,7 @@ func New(config Config) *Engine {
 		routerConfig.Self.Gateway = cluster.GatewayID(self.ID)
 	}
 	e.router = router.New(routerConfig)
+	e.placer = spreading.NewPlacer(spreading.Config{Environment: e.env, Stager: e.stager, Router: e.router, StartTask: e.startCleanup})
 	return e
 }
 
@@ -145,6 +150,7 @@ func (e *Engine) startCleanup(cleanup func(context.Context)) {
 
 // Close lets fragments and cleanups in progress finish for up to closeTimeout, and closes the connections.
 func (e *Engine) Close() error {
+	e.placer.Close()
 	e.cleanupMutex.Lock()
 	wasClosed := e.isClosed
 	e.isClosed = true

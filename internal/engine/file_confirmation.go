@@ -9,6 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -48,7 +49,7 @@ func (c Call) confirmExtents(ctx context.Context, path string, version uint64) e
 	}
 	cancel := func() {}
 	_, err = wait.ForCallback(ctx, func(done func(cluster.Epoch, error)) {
-		cancel = coordinator.ConfirmDurability(c.engine.env, request, done)
+		cancel = staging.ConfirmAllGroups(c.engine.env, request, done)
 	})
 	cancel()
 	return err

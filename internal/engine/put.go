@@ -12,7 +12,9 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/blobcache"
 	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/spreading"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -99,12 +101,16 @@ func (c Call) PrepareBody(
 		return PreparedBody{}, err
 	}
 	stream.Reader, stream.ComputeMD5 = io.MultiReader(bytes.NewReader(head), reader), stream.ComputeMD5 || isComplete
-	return c.stageStream(ctx, base.allocation, stream, getAttributes)
+	return c.stageStream(ctx, base, stream, getAttributes)
 }
 
-func (c Call) stageStream(ctx context.Context, id cluster.AllocationID, stream Stream, getAttributes AttributeFunc) (PreparedBody, error) {
-	staged := &transfer.StagedBody{Allocation: id}
-	etag, err := staged.Upload(ctx, transfer.UploadRequest{
+func (c Call) stageStream(ctx context.Context, base BaseVersion, stream Stream, getAttributes AttributeFunc) (PreparedBody, error) {
+	target := spreading.Target{Owner: base.allocation, Locations: base.locations, ReadLocations: func() ([]history.Location, error) {
+		_, err := c.ReadAllocation(ctx, base.allocation, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+		locations, _ := c.engine.locations.GetLocations(base.allocation)
+		return locations, err
+	}}
+	staged, etag, err := c.engine.placer.Upload(ctx, target, transfer.UploadRequest{
 		Stager: c.engine.stager, Deadline: c.deadline,
 		Body: stream.Reader, DeclaredSize: stream.Size, ComputeMD5: stream.ComputeMD5, OmitDigest: stream.omitsDigest,
 	})

@@ -47,9 +47,14 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 		cached = c.engine.cache.Get(key)
 		options.CachedBlob = cached.ID
 	}
+	_, areLocationsRecent := c.engine.locations.GetLocations(id)
+	options.Query.WithLocations = !areLocationsRecent
 	read, err := c.readQuorum(ctx, id, options)
 	if err != nil {
 		return ReadResult{}, err
+	}
+	if options.Query.WithLocations {
+		c.engine.locations.SetLocations(id, read.Answer.Locations)
 	}
 	if read.Answer.Deleted {
 		return ReadResult{}, ErrAllocationNotFound

@@ -35,10 +35,12 @@ func choosePartitionMode(t *testing.T) string {
 }
 
 // runEpisodes returns the report. The command itself requires each kind of fault and operation to have occurred.
-func runEpisodes(t *testing.T, episodes string) string {
-	output := buildFaultTest(t)("run", "--binary", clustertest.GetBinary(t), "--rate=600", "--episodes", episodes,
+func runEpisodes(t *testing.T, episodes string, flags ...string) string {
+	output := buildFaultTest(t)(append([]string{
+		"run", "--binary", clustertest.GetBinary(t), "--rate=600", "--episodes", episodes,
 		"--recovery-timeout", clustertest.ConvergenceTimeout.String(), "--partitions", choosePartitionMode(t),
-		fmt.Sprint("--port-base=", clustertest.ReservePorts(t, injector.PortCount)))
+		fmt.Sprint("--port-base=", clustertest.ReservePorts(t, injector.PortCount)),
+	}, flags...)...)
 	require.Contains(t, output, "read back with 4 members down")
 	return output
 }
@@ -59,6 +61,11 @@ func TestPromisesHoldDuringOperatorProcedures(t *testing.T) {
 			runEpisodes(t, episodes)
 		})
 	}
+}
+
+func TestPromisesHoldForSpreadAllocations(t *testing.T) {
+	t.Parallel()
+	runEpisodes(t, "minority,partial-write,kill-all", "--spread", "--rate=200", "--large-percent=3")
 }
 
 func TestMountsKeepSavesUnderFaults(t *testing.T) {

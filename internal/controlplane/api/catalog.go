@@ -42,7 +42,7 @@ func (c *Client) ReloadAllocation(ctx context.Context, name string) (Allocation,
 func (c *Client) InvalidateAllocation(name string) { c.allocations.invalidate(name) }
 
 func (c *Client) fetchAllocation(ctx context.Context, name string) (*Allocation, error) {
-	if ValidateAllocationName(name) != nil {
+	if ValidateAllocationName(name) != nil && !IsDataName(name) {
 		return nil, NewError(ErrNotFound, "%.80q is not a valid allocation name", name)
 	}
 	allocation, err := call(ctx, c.transport, ResolveEndpoint, &name)

@@ -25,6 +25,8 @@ type ReportRequest struct {
 	SyncsRecords bool `json:"syncs_records,omitempty"`
 	// UsageGroups asks for NodeReport.Usage of these groups, and for nothing else.
 	UsageGroups []cluster.GroupID `json:"usage_groups,omitempty"`
+	// LostBlobs asks for the UnrebuildableFiles and Losses that these blobs cause in their owners, and for nothing else.
+	LostBlobs []LostBlobs `json:"lost_blobs,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.

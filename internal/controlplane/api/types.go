@@ -118,7 +118,7 @@ func GetKeyRights(k *Key, allocation cluster.AllocationID) history.Rights {
 	switch grant := k.findGrant(allocation); {
 	case grant == nil:
 		return noRights
-	case k.History:
+	case k.History && !IsDataName(grant.Name):
 		return history.Rights{IsUser: true, Author: k.ID}
 	default:
 		return history.Rights{IsUser: true, OldestVersion: grant.OldestVersion, Author: k.ID}

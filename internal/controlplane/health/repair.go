@@ -35,6 +35,7 @@ func (m *Monitor) GetRepairStatus(ctx context.Context) (*api.RepairStatus, error
 		}
 	}
 	answers := m.Reports.CollectReports(ctx, requests)
+	m.attributeLostBlobs(ctx, answers)
 	return m.summarizeRepair(nodes, maintenance, answers), checkRoundsCompleted(ctx)
 }
 
@@ -92,7 +93,9 @@ func (m *Monitor) listUnrebuildableFiles(answers *Round) []api.UnrebuildableFile
 		for _, report := range answers.Reports {
 			for _, file := range report.UnrebuildableFiles {
 				if record := s.GetAllocationByID(file.AllocationID); record != nil {
-					file.Allocation = record.Name
+					if file.Allocation = s.GetOwner(record).Name; api.IsDataName(record.Name) {
+						file.Path = "(blob " + file.Path + ")"
+					}
 					files = append(files, file)
 				}
 			}

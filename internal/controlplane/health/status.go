@@ -68,6 +68,7 @@ func (m *Monitor) gatherStatusInputs(ctx context.Context) (inputs *StatusInputs,
 		return nil, err
 	}
 	inputs.Evidence.excludeExpiringFragments()
+	m.attributeLostBlobs(ctx, inputs.Evidence.First)
 	inputs.gatewayChecks = <-gatewayChecks
 	inputs.gateways, inputs.refusals = m.listHeardGateways(), m.Refusals.ListCauses()
 	inputs.gatewayReports = m.getGatewayReports(inputs.gateways)

@@ -28,7 +28,7 @@ func (m *Monitor) listReportedFindings(view *state.Topology, reports *Round) []a
 					if record == nil {
 						continue
 					}
-					subject = "allocation " + record.Name + " on " + subject
+					subject = "allocation " + s.GetOwner(record).Name + " on " + subject
 				}
 				finding.Subject = cmp.Or(finding.Subject, subject)
 				findings = append(findings, finding)

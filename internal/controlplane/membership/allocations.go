@@ -27,17 +27,22 @@ func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (ap
 	if err != nil {
 		return api.Allocation{}, api.NewError(api.ErrTooFewNodes, "%v, and %d have registered", err, len(t.Base.Nodes))
 	}
+	allocation := api.Allocation{
+		Name: request.Name, CreatedAt: t.Now, PredecessorSerial: t.FindPredecessorSerial(request.Name),
+		ID: assignID(t, groupID, formed),
+	}
+	t.Allocations.Put(request.Name, state.AllocationRecord{Allocation: allocation, RequestID: request.RequestID})
+	return allocation, nil
+}
+
+// assignID returns the ID of a new allocation. It first stores formed, unless the group exists already.
+func assignID(t *state.Transaction, groupID cluster.GroupID, formed *cluster.Group) cluster.AllocationID {
 	if formed != nil {
 		formed.Lineage = t.DrawLineage()
 		t.Groups.Put(groupID, *formed)
 	}
 	t.Header.LastSerial++
-	allocation := api.Allocation{
-		Name: request.Name, CreatedAt: t.Now, PredecessorSerial: t.FindPredecessorSerial(request.Name),
-		ID: cluster.AllocationID{Group: groupID, CreationEpoch: t.Groups.Get(groupID).Epoch, Serial: t.Header.LastSerial},
-	}
-	t.Allocations.Put(request.Name, state.AllocationRecord{Allocation: allocation, RequestID: request.RequestID})
-	return allocation, nil
+	return cluster.AllocationID{Group: groupID, CreationEpoch: t.Groups.Get(groupID).Epoch, Serial: t.Header.LastSerial}
 }
 
 // CheckDeletionIsSafe takes the allocation's group, or nil. A lost group is deleted with its last allocation, so none may be unknown.

@@ -158,12 +158,7 @@ func (p *Planner) PlaceAllocation() (cluster.GroupID, *cluster.Group, error) {
 		return 0, nil, ErrTooFewNodes
 	}
 	if groupMembers, isFormed := p.formGroup(); isFormed {
-		formed := p.addGroup(p.lastGroupID+1, p.assignSlots(groupMembers))
-		formed.addSize(size{allocationCount: 1})
-		stored := &cluster.Group{ID: formed.id, Epoch: 1}
-		for slot, member := range formed.members {
-			stored.Members[slot] = cluster.Member{Node: member.ID, JoinEpoch: 1}
-		}
+		formed, stored := p.addFormedGroup(groupMembers)
 		return formed.id, stored, nil
 	}
 	var best *group
@@ -175,6 +170,17 @@ func (p *Planner) PlaceAllocation() (cluster.GroupID, *cluster.Group, error) {
 	}
 	best.addSize(size{allocationCount: 1})
 	return best.id, nil, nil
+}
+
+// addFormedGroup adds a group with one allocation, and also returns its record.
+func (p *Planner) addFormedGroup(groupMembers members) (*group, *cluster.Group) {
+	formed := p.addGroup(p.lastGroupID+1, p.assignSlots(groupMembers))
+	formed.addSize(size{allocationCount: 1})
+	stored := &cluster.Group{ID: formed.id, Epoch: 1}
+	for slot, member := range formed.members {
+		stored.Members[slot] = cluster.Member{Node: member.ID, JoinEpoch: 1}
+	}
+	return formed, stored
 }
 
 // RemoveAllocation records that an allocation of the group was deleted.

@@ -41,7 +41,8 @@ func MergeCatalogEntry(t *state.Transaction, entry api.CatalogEntry) {
 		}
 		return
 	}
-	hasName := api.ValidateAllocationName(entry.Name) == nil && !entry.HasProvisionalName()
+	_, hasOwner := entry.FindOwner()
+	hasName := hasOwner || (api.ValidateAllocationName(entry.Name) == nil && !entry.HasProvisionalName())
 	// Any name but the original one was given by an adoption that the state lacks.
 	isAwaitingName := stored != nil && stored.HasProvisionalName() && stored.OriginalName != entry.Name
 	if stored != nil && (!isAwaitingName || !hasName) {

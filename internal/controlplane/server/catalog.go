@@ -58,7 +58,7 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 	if err != nil {
 		return nil, err
 	}
-	if record != nil && (from.kind != users || from.key.Allows(record.ID, api.AccessRead)) {
+	if record != nil && from.maySee(c.mirror.State, record) {
 		return &record.Allocation, nil
 	}
 	// A user learns only that its own allocation is gone, and nothing about other names.
@@ -95,12 +95,12 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	return collectPage(scanAllocations(s, query, key), query.Limit, func(allocation api.Allocation) string { return allocation.Name }), nil
 }
 
-// scanAllocations iterates over the matches of query that key, if not nil, may read.
+// scanAllocations iterates over the matches of query that key, if not nil, may read. Only the listing of one group has data allocations.
 func scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) iter.Seq[api.Allocation] {
 	return func(yield func(api.Allocation) bool) {
 		visit := func(record *state.AllocationRecord) bool {
 			isMatch := record.Name > query.After && strings.HasPrefix(record.Name, query.Prefix) &&
-				(query.Group == 0 || record.ID.Group == query.Group)
+				((query.Group == 0 && !api.IsDataName(record.Name)) || record.ID.Group == query.Group)
 			return !isMatch || yield(record.Allocation)
 		}
 		var subset []*state.AllocationRecord

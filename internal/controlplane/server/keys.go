@@ -66,6 +66,8 @@ func mergeGrants(t *state.Transaction, grants []api.Grant, updates map[string]ap
 	}
 	for name, access := range updates {
 		switch allocation := t.Allocations.Get(name); {
+		case api.IsDataName(name):
+			return nil, api.ValidateAllocationName(name)
 		case access != api.AccessNone && access != api.AccessRead && access != api.AccessWrite:
 			return nil, api.NewError(api.ErrInvalidArgument, "access to %.80q is %.40q, expected none, read or write", name, access)
 		case allocation == nil:
@@ -141,7 +143,7 @@ func (c *controller) getKey(_ context.Context, from caller, id *string) (*api.Ke
 		if stored == nil {
 			return nil
 		}
-		return new(updateGrantNames(s, *stored))
+		return new(from.addDataGrants(s, updateGrantNames(s, *stored)))
 	})
 	if key == nil {
 		return nil, newKeyNotFoundError(*id)
@@ -168,7 +170,9 @@ func (c *controller) getKeyName(_ context.Context, _ caller, id *string) (*strin
 func (c *controller) listKeys(_ context.Context, from caller, query *api.KeyQuery) (*api.Page[api.Key], error) {
 	return etcdmember.ReadState(c.mirror, func(s *state.State) *api.Page[api.Key] {
 		visibleKeys := func(yield func(api.Key) bool) {
-			s.ScanKeys(query.After)(func(key *api.Key) bool { return yield(from.getVisibleKey(removeDeadGrants(s, *key))) })
+			s.ScanKeys(query.After)(func(key *api.Key) bool {
+				return yield(from.getVisibleKey(from.addDataGrants(s, removeDeadGrants(s, *key))))
+			})
 		}
 		return collectPage(visibleKeys, query.Limit, func(key api.Key) string { return key.ID })
 	}), nil

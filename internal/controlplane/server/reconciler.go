@@ -126,7 +126,9 @@ func (r *reconciler) applyStep(ctx context.Context, step *membership.Step) error
 }
 
 func (c *controller) listFindings(inputs *health.StatusInputs) []api.Finding {
-	findings := etcdmember.ReadState(c.mirror, func(s *state.State) []api.Finding { return recovery.ListFindings(s, time.Now()) })
+	findings := etcdmember.ReadState(c.mirror, func(s *state.State) []api.Finding {
+		return append(recovery.ListFindings(s, time.Now()), listOrphanFindings(s)...)
+	})
 	return append(findings, c.listMembershipFindings(inputs)...)
 }
 

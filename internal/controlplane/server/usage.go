@@ -17,10 +17,13 @@ func (c *controller) listUsage(ctx context.Context, from caller, query *api.Usag
 		return nil, err
 	}
 	var allocations []api.Allocation
-	groups := map[cluster.GroupID]*cluster.Group{}
+	groups, locations := map[cluster.GroupID]*cluster.Group{}, map[cluster.AllocationID][]cluster.AllocationID{}
 	err := etcdmember.ReadState(c.mirror, func(s *state.State) error {
 		for allocation := range scanAllocations(s, &api.AllocationQuery{}, from.key) {
 			allocations, groups[allocation.ID.Group] = append(allocations, allocation), s.Groups[allocation.ID.Group]
+			for _, data := range s.ListDataAllocations(allocation.ID) {
+				locations[allocation.ID], groups[data.ID.Group] = append(locations[allocation.ID], data.ID), s.Groups[data.ID.Group]
+			}
 		}
 		return recovery.DenyName.CheckState(s)
 	})
@@ -34,6 +37,12 @@ func (c *controller) listUsage(ctx context.Context, from caller, query *api.Usag
 			usage = groupUsage[allocation.ID.Serial]
 		}
 		entries[index] = api.AllocationUsage{Name: allocation.Name, CreatedAt: allocation.CreatedAt, ReplicaUsage: usage, GroupCount: 1}
+		for _, data := range locations[allocation.ID] {
+			entries[index].GroupCount++
+			if usage.StoredBytes >= 0 {
+				entries[index].StoredBytes += reported[data.Group][data.Serial].StoredBytes
+			}
+		}
 	}
 	slices.SortFunc(entries, func(a, b api.AllocationUsage) int {
 		return cmp.Or(cmp.Compare(b.ByteCount+max(b.RetainedBytes, 0), a.ByteCount+max(a.RetainedBytes, 0)), cmp.Compare(a.Name, b.Name))

@@ -53,6 +53,8 @@ type confirmedWrite struct {
 	cancelOperation func(cause error)
 	cancelCause     error
 	operationCount  int
+	// isStored means that the data allocations have committed the remote blobs of staged. Only confirmations use it.
+	isStored bool
 	// hasNewSource is that of the last confirmation, which sets it before its attempt begins.
 	hasNewSource bool
 	// hasUnguardedAttempt means that a confirmation needed no lookup, so its attempt has no condition on its sources.
@@ -78,7 +80,7 @@ func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, 
 	startedAt, stateQuery := w.Submission.InitStartTime(s.env.Clock.GetElapsed()), history.Query{Kind: history.QueryState}
 	switch {
 	case !hasSharedContent:
-		w.events.Run(w.beginCommit)
+		w.events.Run(w.commitOperation)
 	case w.Submission.BaseVersionFixed:
 		w.readAllocation(stateQuery, &w.events, w.handleState)
 	default:
@@ -113,11 +115,7 @@ func (w *confirmedWrite) handleState(state *coordinator.ReadResult, err error) {
 	if s := &w.Submission; !s.BaseVersionFixed && !state.Base.IsUncertain {
 		s.Operation.BaseVersion, s.BaseVersionFixed = state.Base.Version, true
 	}
-	w.beginCommit()
-}
-
-func (w *confirmedWrite) beginCommit() {
-	w.storeRemoteBlobs(slices.DeleteFunc(slices.Clone(w.staged), func(blob history.Blob) bool { return !blob.IsRemote() }))
+	w.commitOperation()
 }
 
 func (w *confirmedWrite) commitOperation() {

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,11 +81,14 @@ func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, t
 			done(err)
 		}
 	}
-	if w.hasLocations {
-		c.events.Run(c.startLookups)
-	} else {
-		c.events.Run(c.checkContent)
+	startChecks := func() {
+		if w.hasLocations {
+			c.events.Run(c.startLookups)
+		} else {
+			c.events.Run(c.checkContent)
+		}
 	}
+	c.events.Run(func() { c.storeRemoteBlobs(startChecks) })
 	return c.cancelConfirmation
 }
 
@@ -96,7 +100,7 @@ func (c *confirmation) cancelConfirmation() {
 }
 
 func (c *confirmation) checkContent() {
-	c.cancelCheck = confirmAllGroups(c.write.env, c.request, func(epoch cluster.Epoch, err error) {
+	c.cancelCheck = ConfirmAllGroups(c.write.env, c.request, func(epoch cluster.Epoch, err error) {
 		c.events.Run(func() {
 			if !errors.Is(err, coordinator.ErrContentIncomplete) {
 				c.endConfirmation(epoch, err)
@@ -156,6 +160,10 @@ func (c *confirmation) endConfirmation(epoch cluster.Epoch, err error) {
 	}
 	c.done = nil
 	if err == nil {
+		// Without local content the submission still needs an epoch, so that a coordinator returns it instead of sending it again.
+		if w := c.write; epoch == 0 && (w.isStored || w.hasLocations) {
+			epoch = cmp.Or(w.env.Directory.GetGroup(w.Allocation.Group), &cluster.Group{}).Epoch
+		}
 		c.submission.ConfirmedEpoch, c.submission.Operation.Conditions = epoch, c.operation.Conditions
 		c.write.hasListedPrefix = c.hasListedPrefix
 		c.write.hasNewSource = c.hasNewSource

@@ -2,49 +2,74 @@ package staging
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/taskqueue"
+	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// storeRemoteBlobs commits the blobs of remaining in their data allocations, one of those at a time, and then commits the operation.
+// maxStoreDuration is for how long the confirmation that precedes a store also stands for that of the owner's attempt.
+const maxStoreDuration = 500 * time.Millisecond
+
+// storeRemoteBlobs commits the write's remote blobs in their data allocations, unless an earlier attempt has, and then calls proceed.
 // From then on the members there repair them, and no timeout but that of the owner's range frees them.
-func (w *confirmedWrite) storeRemoteBlobs(remaining []history.Blob) {
-	if len(remaining) == 0 {
-		w.commitOperation()
+func (c *confirmation) storeRemoteBlobs(proceed func()) {
+	w, stores := c.write, makeStores(c.write.Allocation, c.write.staged)
+	if len(stores) == 0 || w.isStored {
+		proceed()
 		return
 	}
-	location := remaining[0].Location
-	store := history.Change{Kind: history.ChangeStoreBlobs, Spread: &history.SpreadChange{Peer: w.Allocation}}
-	var others []history.Blob
-	for _, blob := range remaining {
-		if blob.Location == location {
-			store.Content.Staged, store.Content.Size = append(store.Content.Staged, blob.OmitLocation()), store.Content.Size+blob.Size
-		} else {
-			others = append(others, blob)
+	startedAt, pendingCount, cancels := w.env.Clock.GetElapsed(), len(stores), make([]func(error), len(stores))
+	c.cancelCheck = func() {
+		for _, cancel := range cancels {
+			cancel(context.Canceled)
 		}
 	}
-	write := makeWrite(location, store)
-	write.Deadline, write.RetryDeadline = w.Deadline, w.RetryDeadline
-	w.cancelOperation = w.stager.Commit(w.router, write, func(result history.Result, err error) {
-		w.events.Run(func() {
-			switch err = cmp.Or(w.cancelCause, getResultError(result, err)); {
-			case errors.Is(err, wire.ErrOutcomeUnknown):
-				// The owner has not seen the write, so its outcome is known.
-				w.endWrite(history.Result{}, fmt.Errorf("%w: data allocation %v: %s", wire.ErrUnavailable, location, err.Error()))
-			case err != nil:
-				w.endWrite(history.Result{}, err)
-			default:
-				w.storeRemoteBlobs(others)
+	finishStore := func(location cluster.AllocationID, err error) {
+		switch pendingCount--; {
+		case errors.Is(err, wire.ErrNoSpace), errors.Is(err, wire.ErrPermission):
+			c.endConfirmation(0, err)
+		case err != nil:
+			// The owner has not seen the write, so its outcome is known. The text alone is kept, because the error must have one class.
+			c.endConfirmation(0, fmt.Errorf("%w: data allocation %v: %s", wire.ErrUnavailable, location, err.Error()))
+		case pendingCount == 0 && c.done != nil:
+			if w.isStored = true; w.env.Clock.GetElapsed()-startedAt < maxStoreDuration {
+				c.request.Staged = slices.DeleteFunc(slices.Clone(w.staged), history.Blob.IsRemote)
 			}
+			proceed()
+		}
+	}
+	for index, store := range stores {
+		store.Deadline, store.RetryDeadline = startedAt+c.request.Timeout, w.RetryDeadline
+		cancels[index] = w.stager.Commit(w.router, store, func(result history.Result, err error) {
+			c.events.Run(func() { finishStore(store.Allocation, getResultError(result, err)) })
 		})
-	})
+	}
+}
+
+// makeStores returns one write for each location of blobs.
+func makeStores(owner cluster.AllocationID, blobs []history.Blob) (stores []router.Write) {
+	for _, blob := range blobs {
+		if !blob.IsRemote() {
+			continue
+		}
+		index := slices.IndexFunc(stores, func(store router.Write) bool { return store.Allocation == blob.Location })
+		if index < 0 {
+			change := history.Change{Kind: history.ChangeStoreBlobs, Spread: &history.SpreadChange{Peer: owner}}
+			index, stores = len(stores), append(stores, makeWrite(blob.Location, change))
+		}
+		content := &stores[index].Submission.Operation.Changes[0].Content
+		content.Staged, content.Size = append(content.Staged, blob.OmitLocation()), content.Size+blob.Size
+	}
+	return stores
 }
 
 // splitByAllocation returns request with only its local content, followed by a request for each data allocation.
@@ -72,17 +97,13 @@ func splitByAllocation(request coordinator.ConfirmationRequest) []coordinator.Co
 	return requests
 }
 
-// confirmAllGroups is coordinator.ConfirmDurability for content that may be in data allocations. done gets the owner's epoch.
-func confirmAllGroups(env *wire.Environment, request coordinator.ConfirmationRequest, done func(cluster.Epoch, error)) (cancel func()) {
+// ConfirmAllGroups is coordinator.ConfirmDurability for content that may be in data allocations. done gets the epoch of the local content.
+func ConfirmAllGroups(env *wire.Environment, request coordinator.ConfirmationRequest, done func(cluster.Epoch, error)) (cancel func()) {
 	requests := splitByAllocation(request)
 	if len(requests) == 1 {
 		return coordinator.ConfirmDurability(env, request, done)
 	}
-	// Without local content the submission still needs an epoch, so that a coordinator returns it instead of sending it again.
 	var ownerEpoch cluster.Epoch
-	if group := env.Directory.GetGroup(request.Allocation.Group); group != nil {
-		ownerEpoch = group.Epoch
-	}
 	var events taskqueue.Serial
 	var firstError error
 	cancels, pendingCount := make([]func(), len(requests)), len(requests)
@@ -90,7 +111,7 @@ func confirmAllGroups(env *wire.Environment, request coordinator.ConfirmationReq
 		cancels[index] = coordinator.ConfirmDurability(env, requests[index], func(epoch cluster.Epoch, err error) {
 			events.Run(func() {
 				if firstError = cmp.Or(firstError, err); index == 0 {
-					ownerEpoch = cmp.Or(epoch, ownerEpoch)
+					ownerEpoch = epoch
 				}
 				if pendingCount--; pendingCount == 0 {
 					done(ownerEpoch, firstError)

@@ -54,8 +54,17 @@ func (s *Stager) getNodeLoad(node cluster.NodeID) *nodeLoad {
 	return stored.(*nodeLoad)
 }
 
-func (s *Stager) getWindow() int {
-	return min(max(SharedWindow/int(s.uploadCount.Load()), 1), MaxWindow)
+// CountPendingFragments counts the fragments that the members of group have yet to answer.
+func (s *Stager) CountPendingFragments(group *cluster.Group) (count int64) {
+	for _, member := range group.Members {
+		count += s.getNodeLoad(member.Node).callCount.Load()
+	}
+	return count
+}
+
+// GetWindow returns the number of stripes that an upload may have in flight at present.
+func (s *Stager) GetWindow() int {
+	return min(max(SharedWindow/max(int(s.uploadCount.Load()), 1), 1), MaxWindow)
 }
 
 // isBacklogged bounds the memory that the transport's queue holds for a slow node.

@@ -53,7 +53,7 @@ func (u *Upload) GetBlobs() []history.Blob { return u.blobs }
 // AddStripe appends size bytes to the body. Only the last stripe may be shorter than a full one.
 // Once the window has capacity, admit receives the stripe, which the caller must send, or the upload's error.
 func (u *Upload) AddStripe(size int, admit func(*Stripe, error)) {
-	u.awaitWindow(u.stager.getWindow()-1, func() {
+	u.awaitWindow(u.stager.GetWindow()-1, func() {
 		if u.err != nil {
 			admit(nil, u.err)
 			return

@@ -21,6 +21,8 @@ import (
 // StagedBody is content that members store outside any batch. It is not safe for concurrent use.
 type StagedBody struct {
 	Allocation cluster.AllocationID
+	// ReleaseRanges, unless nil, runs in each ForgetBlobs. It permits the seal of the ranges of the remote blobs.
+	ReleaseRanges func()
 	// Upload sets the other fields.
 	Blobs  []history.Blob
 	Size   int64
@@ -99,6 +101,9 @@ func (b *StagedBody) Upload(ctx context.Context, request UploadRequest) (history
 func (b *StagedBody) ForgetBlobs(stager *staging.Stager) {
 	for _, blob := range b.Blobs {
 		stager.ForgetBlob(blob.GetAllocation(b.Allocation), blob.ID)
+	}
+	if b.ReleaseRanges != nil {
+		b.ReleaseRanges()
 	}
 }
 

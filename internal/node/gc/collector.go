@@ -68,6 +68,12 @@ type Options struct {
 	Submit func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error))
 	// RemoveCatalogEntry does not block, and later calls done. If it is nil, the catalog is left unchanged.
 	RemoveCatalogEntry func(allocation cluster.AllocationID, done func(error))
+	// PlanLocations does not block, and later calls done with all data allocations of owner. If it is nil, none is added.
+	PlanLocations func(owner cluster.AllocationID, placement history.Placement, done func([]history.Location, error))
+	// ForeignEnvironment also reaches the groups in which the node has no slot. The default is the environment of repair.
+	ForeignEnvironment *wire.Environment
+	// CapacityBytes is that of the node.
+	CapacityBytes int64
 }
 
 // Collector collects on one node. It is safe for concurrent use.
@@ -85,7 +91,7 @@ type Collector struct {
 	isReporting  atomic.Bool
 
 	prunes, uploads, stagings, deletions, discards *scheduler.Queue[cluster.AllocationID]
-	releases, ownerChecks, usageCounts             *scheduler.Queue[cluster.AllocationID]
+	releases, ownerChecks, usageCounts, plans      *scheduler.Queue[cluster.AllocationID]
 	maintenances                                   *scheduler.Queue[cluster.AllocationID]
 	flushes                                        *scheduler.Queue[struct{}]
 	// discardPasses maps an allocation to its unfinished discardPass.
@@ -97,6 +103,8 @@ type Collector struct {
 	unflushed   map[cluster.AllocationID]bool
 	stagedBlobs map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob
 	pressures   map[cluster.GroupID]*pressure
+	// planDelays has the allocations whose placement may spread.
+	planDelays map[cluster.AllocationID]time.Duration
 }
 
 // New returns a collector that has no work until Start.
@@ -111,8 +119,10 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 		unflushed:    map[cluster.AllocationID]bool{},
 		stagedBlobs:  map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob{},
 		pressures:    map[cluster.GroupID]*pressure{},
+		planDelays:   map[cluster.AllocationID]time.Duration{},
 		repairer:     repairer,
 	}
+	c.ForeignEnvironment = cmp.Or(c.ForeignEnvironment, env)
 	if c.Submit == nil {
 		c.Submit = c.coordinateOperation
 	}
@@ -122,6 +132,7 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 	c.deletions = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDeletion)
 	c.releases = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runReleases)
 	c.ownerChecks = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runOwnerCheck)
+	c.plans = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runPlan)
 	c.usageCounts = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runUsageCount)
 	c.maintenances = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runMaintenance)
 	c.discards = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDiscard)
@@ -163,6 +174,7 @@ func (c *Collector) ObserveReplica(allocation cluster.AllocationID, header *repl
 		c.usageCounts.Add(allocation, time.Duration(1+turn)*usageDelay)
 	}
 	c.observeSpreading(allocation, state, turn)
+	c.observePlacement(allocation, state, turn)
 	if state.Snapshots.MaintenanceTime != 0 {
 		c.scheduleMaintenance(allocation, c.getMaintenanceDelay(state, 0))
 	}

@@ -75,7 +75,7 @@ func (c *Collector) runOwnerCheck(allocation cluster.AllocationID, done func(err
 		return
 	}
 	options := coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}}
-	owner := coordinator.NewCoordinator(c.env, state.Spread.Owner, coordinator.Options{})
+	owner := coordinator.NewCoordinator(c.ForeignEnvironment, state.Spread.Owner, coordinator.Options{})
 	owner.Read(options, func(result *coordinator.ReadResult, err error) {
 		switch {
 		case err != nil:

@@ -43,7 +43,13 @@ func (c *Collector) runDeletion(allocation cluster.AllocationID, done func(error
 	case !header.State.Deleted || header.Installing || c.store.Get(key) != nil:
 		done(nil)
 	case c.RemoveCatalogEntry != nil && header.Slot == getResponsibleSlot(allocation.Group):
-		c.RemoveCatalogEntry(allocation, finishDeletion)
+		c.RemoveCatalogEntry(allocation, func(err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			c.deleteDataAllocations(allocation, &header.State, finishDeletion)
+		})
 	default:
 		finishDeletion(nil)
 	}

@@ -71,7 +71,7 @@ func (p *releasePass) recordFailure(cause error) { p.cause, p.lostPaths = cause,
 
 // checkKeptPage calls done with the paths of the next page whose kept files may be released.
 func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *releasePass, done func(released []string, isLast bool)) {
-	check := &holderCheck{env: c.env, owner: allocation, lastPages: map[cluster.AllocationID]*holderPage{}}
+	check := &holderCheck{env: c.ForeignEnvironment, owner: allocation, lastPages: map[cluster.AllocationID]*holderPage{}}
 	snapshot, _ := c.openSnapshot(allocation)
 	if snapshot == nil {
 		pass.recordFailure(errBehind)

@@ -46,6 +46,7 @@ func (c *Collector) reportLowSpace() {
 		return
 	}
 	c.startDiscards()
+	c.startPlans()
 	if c.Timeouts.MinRetention != 0 {
 		c.sendLowSpaceReports()
 	}

@@ -62,6 +62,10 @@ func (c *catalogCopy) readEntries(group cluster.GroupID) map[cluster.AllocationI
 		if header.State.Deleted || (hasHistory && !isStored) {
 			entries[id] = api.CatalogEntry{Allocation: api.Allocation{ID: id}, IsDeleted: header.State.Deleted}
 		}
+		if entry := entries[id]; header.State.IsDataAllocation() && !entry.IsDeleted {
+			entry.Name = api.MakeDataName(header.State.Spread.Owner, id)
+			entries[id] = entry
+		}
 	}
 	return entries
 }

@@ -17,7 +17,9 @@ import (
 const coordinatorCapacity = 256
 
 // makeCollectionOptions sends the collector's operations to each allocation's home gateway, whose ballot they then share.
-func (s *server) makeCollectionOptions(ctx context.Context, env *wire.Environment) gc.Options {
+func (s *server) makeCollectionOptions(ctx context.Context, own *wire.Environment) gc.Options {
+	env := new(*own)
+	env.Directory = s.foreign
 	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{
 		Resolve: s.control.ResolveGateway, Directory: s.control, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger,
 	})
@@ -27,7 +29,13 @@ func (s *server) makeCollectionOptions(ctx context.Context, env *wire.Environmen
 		Self: wire.Home{Node: cluster.NodeID(s.credentials.Self.ID)}, CoordinatorCapacity: coordinatorCapacity,
 	})
 	return gc.Options{
-		Timeouts: s.config.Collection,
+		Timeouts: s.config.Collection, ForeignEnvironment: env, CapacityBytes: s.disk.store.GetUsage().Capacity,
+		PlanLocations: func(owner cluster.AllocationID, placement history.Placement, done func([]history.Location, error)) {
+			go func() {
+				locations, err := s.control.PlanLocations(ctx, api.LocationRequest{Owner: owner, Placement: placement})
+				s.gate.run(func() { done(locations, err) })
+			}()
+		},
 		Submit: func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
 			s.router.GetCoordinator(allocation).ObserveVersion(operation.KnownVersion)
 			write := router.Write{Allocation: allocation, Submission: coordinator.Submission{Operation: operation}}

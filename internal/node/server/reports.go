@@ -41,6 +41,9 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 	if len(request.UsageGroups) > 0 {
 		return api.NodeReport{Usage: s.listUsage(request.UsageGroups)}
 	}
+	if len(request.LostBlobs) > 0 {
+		return s.findFilesOfLostBlobs(request.LostBlobs)
+	}
 	probes := s.startProbes(request)
 	s.gate.run(func() {
 		isReady, filesErr := s.node.IsReady(), s.fileCheck.loadResult(s.disk.store.CheckFiles)

@@ -34,6 +34,7 @@ type server struct {
 	disk        *disk
 	credentials *security.Credentials
 	control     *api.NodeClient
+	foreign     *api.ForeignDirectory
 	node        *node.Node
 	catalog     *catalogCopy
 	// unknownGroups has the groups whose replicas the node stores, and that the controllers do not know.
@@ -120,9 +121,10 @@ func (s *server) connect(ctx context.Context) (err error) {
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	s.foreign = s.control.NewForeignDirectory()
 	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{
 		Resolve: s.resolvePeer, Directory: s.control, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger,
-		GetIncarnation: s.control.GetNodeIncarnation,
+		GetIncarnation: s.foreign.GetNodeIncarnation,
 	})
 	s.peers = pool
 	s.startNode(ctx, pool)
@@ -188,7 +190,7 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 }
 
 func (s *server) resolvePeer(id cluster.NodeID) (string, *tls.Config, error) {
-	address, tlsConfig, err := s.control.ResolveNode(id)
+	address, tlsConfig, err := s.foreign.ResolveNode(id)
 	if err != nil {
 		s.control.RequestRefresh()
 	}

@@ -21,7 +21,12 @@ func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State
 		answer.Status, answer.Deleted = StatusDeleted, true
 		return answer
 	}
+	if query.Kind != QueryState && state.HidesHistoryFrom(query.OldestVersion) {
+		answer.Status = StatusVersionNotGranted
+		return answer
+	}
 	q := queryContext{reader: reader, keys: keyBuilder{allocation}, state: state, query: query, answer: answer}
+	answer.Locations = q.listOpenLocations()
 	switch query.Kind {
 	case QueryFile:
 		answer.Status = q.readFile()

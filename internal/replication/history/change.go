@@ -231,6 +231,7 @@ type SettingsUpdate struct {
 	ReadOnly         *bool
 	SnapshotSchedule *SnapshotSchedule
 	TotalQuotaBytes  *int64
+	Placement        *Placement
 }
 
 // Code implements codec.Value.
@@ -323,6 +324,9 @@ func (h *Change) codeTaggedFields(c *codec.Codec) {
 	fields.CodeField(22, h.Settings.SnapshotSchedule != nil, func() {
 		codec.Optional(c, &h.Settings.SnapshotSchedule, codeSnapshotSchedule)
 	})
+	fields.CodeField(23, h.Settings.Placement != nil, func() {
+		codec.Optional(c, &h.Settings.Placement, func(value *Placement, c *codec.Codec) { codec.Uint(c, value) })
+	})
 	fields.CodeField(30, h.Settings.TotalQuotaBytes != nil, func() {
 		codec.Optional(c, &h.Settings.TotalQuotaBytes, func(value *int64, c *codec.Codec) { codec.Int(c, value) })
 	})
@@ -396,7 +400,7 @@ func (h *Change) getEncodedSize() int {
 	if h.FileID != 0 || h.IsAppend || h.RetentionVersion != nil {
 		size += taggedEncodedSize
 	}
-	if h.Settings.TotalQuotaBytes != nil {
+	if h.Settings.TotalQuotaBytes != nil || h.Settings.Placement != nil {
 		size += taggedEncodedSize
 	}
 	if h.Usage != nil {

@@ -142,6 +142,7 @@ func (a *applier) applyDeleteAllocation(change *Change) Status {
 	*state = State{
 		Format: state.Format, Head: state.Head, Digest: state.Digest, Time: state.Time, Deleted: true,
 		Horizon: a.version, HorizonTime: state.Time, PrunedVersion: getPrunableVersion(a.version), Spread: SpreadState{Owner: state.Spread.Owner},
+		Settings: Settings{Placement: state.Settings.Placement},
 	}
 	return StatusOK
 }

@@ -65,6 +65,8 @@ type Query struct {
 	Descending  bool
 	// WithSummaries extends Log to the pruned batches whose results are kept. Their operations have only an ID.
 	WithSummaries bool
+	// WithLocations adds Locations to the answer of any kind: the data allocations that take new blobs.
+	WithLocations bool
 	// Time is in Unix nanoseconds.
 	Time      int64
 	Upload    cluster.UniqueID
@@ -80,6 +82,7 @@ func (q *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &q.Kind)
 	c.String(&q.Path)
 	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange, &q.WithExtents, &q.WithSummaries, &q.WithMarkers)
+	c.Bool(&q.WithLocations)
 	codec.Uint(c, &q.Version)
 	if q.HasRange {
 		codec.Int(c, &q.Offset)
@@ -211,6 +214,7 @@ type Answer struct {
 	Parts        []Part
 	Locks        []Lock
 	Snapshots    []Snapshot
+	Locations    []Location
 }
 
 // Code implements codec.Value.
@@ -228,6 +232,7 @@ func (a *Answer) Code(c *codec.Codec) {
 	codec.Slice(c, &a.Parts, (*Part).Code)
 	codec.Slice(c, &a.Locks, (*Lock).Code)
 	codec.Slice(c, &a.Snapshots, (*Snapshot).Code)
+	codec.Slice(c, &a.Locations, (*Location).Code)
 }
 
 // GetInlineBlob returns the blob of a file that is exactly one blob of up to erasure.InlineLimit bytes.

@@ -16,7 +16,7 @@ import (
 //
 // The keys are in kv.SpaceUpload:
 //
-//	tagLocation, allocation ID                              one byte
+//	tagLocation, allocation ID                              Location.Weight
 //	tagRange, last counter                                  rangeRecord, in the owner and in the data allocation
 //	tagOpenRange, last counter                              one byte: the range is not sealed
 //	tagQueue, location, queuedRange, last counter           one byte: the location has yet to close the range
@@ -102,6 +102,8 @@ type SpreadChange struct {
 	Peer  cluster.AllocationID
 	Range BlobRange
 	Blobs []cluster.UniqueID
+	// Weight is the Location.Weight of a ChangeAddLocation.
+	Weight uint8
 }
 
 // Code implements codec.Value.
@@ -109,6 +111,7 @@ func (s *SpreadChange) Code(c *codec.Codec) {
 	codeBoundedSlice(c, &s.Blobs, MaxRangeLength, (*cluster.UniqueID).Code, func(*cluster.UniqueID) int { return blobEncodedSize })
 	s.Peer.Code(c)
 	s.Range.Code(c)
+	codec.Uint(c, &s.Weight)
 }
 
 // locationEncodedSize bounds an allocation ID in a block of tagged fields.

@@ -28,7 +28,9 @@ func (a *applier) applyAddLocation(change *Change) Status {
 	if change.Spread.Peer == a.keys.allocation {
 		return StatusConflict
 	}
-	a.setPresence(a.keys.makeLocationKey(change.Spread.Peer), true, &a.state.Spread.LocationCount)
+	key := a.keys.makeLocationKey(change.Spread.Peer)
+	a.setPresence(key, true, &a.state.Spread.LocationCount)
+	a.setValue(key, []byte{change.Spread.Weight})
 	return StatusOK
 }
 
@@ -86,7 +88,8 @@ type Release struct {
 // ListReleases returns the next step for each location that has one. reader must show a committed state.
 func ListReleases(reader kv.Reader, owner cluster.AllocationID) (releases []Release) {
 	keys := keyBuilder{owner}
-	for _, location := range ListLocations(reader, owner) {
+	for _, recorded := range ListLocations(reader, owner) {
+		location := recorded.ID
 		finished := &SpreadChange{Peer: location}
 		deletion := Change{Kind: ChangeDeleteBlobs, Spread: &SpreadChange{Peer: owner}}
 		for key := range kv.ScanPrefix(reader, keys.makeQueuePrefix(location, queuedRange)) {
@@ -105,14 +108,6 @@ func ListReleases(reader kv.Reader, owner cluster.AllocationID) (releases []Rele
 		}
 	}
 	return releases
-}
-
-// ListLocations returns the owner's data allocations.
-func ListLocations(reader kv.Reader, owner cluster.AllocationID) (locations []cluster.AllocationID) {
-	for key := range kv.ScanPrefix(reader, keyBuilder{owner}.makeSpreadPrefix(tagLocation)) {
-		locations = append(locations, cluster.ParseAllocationKey(key[kv.PrefixLength+1:]))
-	}
-	return locations
 }
 
 // mustLoadRange returns the range whose last counter ends indexKey.

@@ -20,6 +20,8 @@ type Settings struct {
 	SnapshotSchedule SnapshotSchedule
 	// TotalQuotaBytes limits Usage.GetTotalBytes, unless it is 0.
 	TotalQuotaBytes int64
+	// Placement outlasts the deletion.
+	Placement Placement
 }
 
 // GetRetention returns how long earlier versions should stay readable. The sender of ChangePrune applies it.
@@ -41,6 +43,9 @@ func (s *Settings) applyUpdate(update *SettingsUpdate) {
 	if update.SnapshotSchedule != nil {
 		s.SnapshotSchedule = *update.SnapshotSchedule
 	}
+	if update.Placement != nil {
+		s.Placement = *update.Placement
+	}
 	if update.Retention != nil {
 		s.retentionOffset = *update.Retention - DefaultRetention
 	}
@@ -53,6 +58,7 @@ func (s *Settings) Code(c *codec.Codec) {
 	fields.CodeField(1, s.TotalQuotaBytes != 0, func() { codec.Int(c, &s.TotalQuotaBytes) })
 	fields.CodeFlag(5, &s.ReadOnly)
 	fields.CodeField(6, s.SnapshotSchedule != SnapshotSchedule{}, func() { codeSnapshotSchedule(&s.SnapshotSchedule, c) })
+	fields.CodeField(9, s.Placement != PlacementDefault, func() { codec.Uint(c, &s.Placement) })
 	fields.End()
 	codec.Int(c, &s.QuotaBytes)
 	codec.Int(c, &s.retentionOffset)

@@ -165,6 +165,9 @@ func (t *Content) validate() error {
 }
 
 func (u *SettingsUpdate) validate() error {
+	if err := u.Placement.validate(); err != nil {
+		return err
+	}
 	if u.SnapshotSchedule != nil {
 		if err := u.SnapshotSchedule.validate(); err != nil {
 			return err

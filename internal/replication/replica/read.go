@@ -108,6 +108,9 @@ func (r *Replica) FetchHistory(request *wire.FetchHistory) *wire.FetchHistoryRep
 		return &wire.FetchHistoryReply{Status: wire.StatusNotReady}
 	}
 	reply := &wire.FetchHistoryReply{Committed: r.GetCommitted().Version}
+	if r.header.State.HidesHistoryFrom(request.OldestVersion) {
+		request.OldestVersion = reply.Committed
+	}
 	for version, byteCount := request.After, 0; version < reply.Committed && byteCount < historyPageBytes; version++ {
 		record, found := history.LoadRecord(r.store, r.allocation, version+1)
 		if !found || version < request.OldestVersion {
@@ -131,7 +134,14 @@ func (r *Replica) Inspect() *wire.InspectReply {
 	if r.header.Installing || r.isTruncated {
 		return &wire.InspectReply{Status: wire.StatusNotReady}
 	}
+	var locations []history.Location
+	if r.header.State.Spread.LocationCount > 0 {
+		snapshot := r.store.NewSnapshot()
+		defer snapshot.Close()
+		locations = history.ListLocations(snapshot, r.allocation)
+	}
 	return &wire.InspectReply{
+		Locations:        locations,
 		Voting:           r.IsVoting(),
 		Committed:        r.GetCommitted(),
 		StateDigest:      r.header.State.Digest,

@@ -175,6 +175,7 @@ type InspectReply struct {
 	StateDigest      uint64
 	TentativeBatches uint64
 	MissingFragments uint64
+	Locations        []history.Location
 	// LowSpace means that the member may refuse the fragments that it lacks.
 	LowSpace bool
 }
@@ -187,5 +188,6 @@ func (r *InspectReply) Code(c *codec.Codec) {
 	c.Fixed64(&r.StateDigest)
 	codec.Uint(c, &r.TentativeBatches)
 	codec.Uint(c, &r.MissingFragments)
+	codec.Slice(c, &r.Locations, (*history.Location).Code)
 	c.Bool(&r.LowSpace)
 }

@@ -38,6 +38,7 @@ type cluster struct {
 	// removedNodes have exited for good.
 	removedNodes []*process
 	clientConfig string
+	spreads      bool
 	// observer is never subject to a fault.
 	observer *client.Client
 }
@@ -52,7 +53,7 @@ func (c *cluster) getWorkloads() []*process { return slices.Concat(c.clients, c.
 
 // createCluster creates the hosts and the credentials, and starts nothing.
 func createCluster(config Config) (c *cluster, err error) {
-	c = &cluster{clientConfig: filepath.Join(config.Directory, "credentials", "client.toml")}
+	c = &cluster{clientConfig: filepath.Join(config.Directory, "credentials", "client.toml"), spreads: config.Spreads}
 	if IsRouter() {
 		if c.network, err = newNetwork(); err != nil {
 			return nil, err
@@ -156,6 +157,11 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	}
 	if err := workload.CreateAllocations(ctx, c.observer); err != nil {
 		return err
+	}
+	if c.spreads {
+		if err := workload.SpreadAllocations(ctx, c.observer); err != nil {
+			return err
+		}
 	}
 	if err := c.waitUntilServing(ctx, c.getServers()); err != nil {
 		return err

@@ -33,6 +33,8 @@ type Config struct {
 	Rate int
 	// LargePercent is workload.Config.LargePercent.
 	LargePercent uint
+	// Spreads gives the workload's allocations data allocations.
+	Spreads bool
 	// Episodes selects from ListEpisodes.
 	Episodes       []string
 	Duration       time.Duration
@@ -187,6 +189,9 @@ func (i *injector) verifyFinalState() {
 	i.waitUntilHealthy()
 	i.timeline.Statuses = i.statuses.stopRecording()
 	i.runStep(i.stopClients)
+	if i.config.Spreads {
+		i.runStep(i.requireSpreadContent)
+	}
 	i.runStep(func(ctx context.Context) error {
 		_, err := workload.RecordConvergence(ctx, i.observer, i.config.GetRecordDirectory())
 		return err
@@ -200,6 +205,23 @@ func (i *injector) verifyFinalState() {
 		// Its duration grows with the record, so only each read has a timeout.
 		return workload.RecordReadBack(i.ctx, i.observer, i.config.GetRecordDirectory())
 	})
+}
+
+// requireSpreadContent fails a run in which every save has fallen back to its allocation's own group.
+func (i *injector) requireSpreadContent(ctx context.Context) error {
+	var spreadBytes, storedBytes int64
+	for _, name := range workload.ListAllocations() {
+		summary, err := i.observer.Allocation(name).GetSummary(ctx)
+		if err != nil {
+			return err
+		}
+		spreadBytes, storedBytes = spreadBytes+summary.SpreadByteCount, storedBytes+summary.StoredByteCount
+	}
+	i.logEvent("  %d of %d stored bytes are in data allocations", spreadBytes, storedBytes)
+	if spreadBytes == 0 {
+		return errors.New("no content is in a data allocation")
+	}
+	return nil
 }
 
 // finishRun stops all processes and writes the timeline.

@@ -108,6 +108,17 @@ func (c *cluster) getNodeInfo(ctx context.Context, node *process) (client.Node, 
 	return infos[index], nil
 }
 
+// getVersionBound returns at least the last acknowledged version. No client can read that of a data allocation.
+func (c *cluster) getVersionBound(ctx context.Context, inspection *record.Inspection) (version uint64, err error) {
+	if !workload.IsDataInspection(inspection) {
+		return c.observer.Allocation(inspection.Allocation).GetVersion(ctx)
+	}
+	for _, member := range inspection.Members {
+		version = max(version, member.Version+member.TentativeBatches)
+	}
+	return version, nil
+}
+
 // waitUntilRepaired returns once every member has had all versions from before the call, with their fragments.
 // Under load the members are never all equal at one instant.
 func (c *cluster) waitUntilRepaired(ctx context.Context) error {
@@ -120,9 +131,9 @@ func (c *cluster) waitUntilRepaired(ctx context.Context) error {
 		}
 		for _, inspection := range inspections {
 			name := inspection.Allocation
-			// A temporary allocation may have been created again, with fewer versions.
-			if required, found := requiredVersions[name]; !found || record.IsTemporary(name) {
-				current, err := c.observer.Allocation(name).GetVersion(ctx)
+			// A temporary allocation may have been created again, with fewer versions. A data allocation may have undone a batch.
+			if required, found := requiredVersions[name]; !found || record.IsTemporary(name) || workload.IsDataInspection(inspection) {
+				current, err := c.getVersionBound(ctx, inspection)
 				if err != nil {
 					return err
 				}

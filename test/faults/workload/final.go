@@ -3,8 +3,10 @@ package workload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,7 +28,7 @@ func InspectAllocations(ctx context.Context, connection *client.Client) ([]*reco
 		return nil, err
 	}
 	names := append(ListAllocations(), temporaryNames...)
-	inspections := make([]*record.Inspection, len(names))
+	inspections := make([][]*record.Inspection, len(names))
 	var group errgroup.Group
 	group.SetLimit(inspectionConcurrency)
 	for index, name := range names {
@@ -35,18 +37,34 @@ func InspectAllocations(ctx context.Context, connection *client.Client) ([]*reco
 			if record.IsTemporary(name) && isDeleted(ctx, connection.Allocation(name), err) {
 				return nil
 			}
-			inspections[index] = &record.Inspection{Allocation: name}
-			for _, member := range inspection.Members {
-				inspections[index].Members = append(inspections[index].Members, record.Member{
-					Node: member.Node, State: member.State, Version: member.Version, HistoryHash: member.HistoryHash,
-					TentativeBatches: member.TentativeBatches, MissingFragments: member.MissingFragments,
-				})
+			inspections[index] = append(inspections[index], makeInspection(name, inspection.Members))
+			for _, data := range inspection.DataGroups {
+				inspections[index] = append(inspections[index], makeInspection(fmt.Sprint(name, dataGroupInfix, data.Group), data.Members))
 			}
 			return err
 		})
 	}
 	err = group.Wait()
-	return slices.DeleteFunc(inspections, func(inspection *record.Inspection) bool { return inspection == nil }), err
+	return slices.Concat(inspections...), err
+}
+
+// dataGroupInfix follows the owner's name in that of a data allocation.
+const dataGroupInfix = " in group "
+
+// IsDataInspection reports whether a result of InspectAllocations is that of a data allocation.
+func IsDataInspection(inspection *record.Inspection) bool {
+	return strings.Contains(inspection.Allocation, dataGroupInfix)
+}
+
+func makeInspection(name string, members []client.MemberReport) *record.Inspection {
+	inspection := &record.Inspection{Allocation: name}
+	for _, member := range members {
+		inspection.Members = append(inspection.Members, record.Member{
+			Node: member.Node, State: member.State, Version: member.Version, HistoryHash: member.HistoryHash,
+			TentativeBatches: member.TentativeBatches, MissingFragments: member.MissingFragments,
+		})
+	}
+	return inspection
 }
 
 // WaitForConvergence returns the first inspections in which all members agree, or the last ones before ctx ends.

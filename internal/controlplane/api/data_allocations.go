@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// The catalog name of a data allocation has its owner's ID. So every copy of the catalog, on a node or in a backup, records the owner.
+// ValidateAllocationName refuses such a name.
+const dataNamePrefix = "data@"
+
+// PlanLocationsEndpoint lists the data allocations of an owner, and adds those that it needs.
+var PlanLocationsEndpoint = Endpoint[LocationRequest, []history.Location]{Path: "/v1/allocations/locations", IsWrite: true}
+
+// LocationRequest comes from a node of the owner's group.
+type LocationRequest struct {
+	Owner cluster.AllocationID `json:"owner"`
+	// Unless Placement may spread, the request changes nothing, and each weight of the reply is 0.
+	Placement history.Placement `json:"placement"`
+}
+
+// PlanLocations returns all data allocations that the catalog has for the owner.
+func (c *Client) PlanLocations(ctx context.Context, request LocationRequest) ([]history.Location, error) {
+	return dereference(call(ctx, c.transport, PlanLocationsEndpoint, &request))
+}
+
+// MakeDataNamePrefix returns the prefix of the names of the owner's data allocations.
+func MakeDataNamePrefix(owner cluster.AllocationID) string {
+	return dataNamePrefix + owner.String() + "@"
+}
+
+// MakeDataName returns the catalog name of the data allocation id.
+func MakeDataName(owner, id cluster.AllocationID) string {
+	return MakeDataNamePrefix(owner) + id.String()
+}
+
+// IsDataName reports whether name is reserved for data allocations.
+func IsDataName(name string) bool { return strings.HasPrefix(name, dataNamePrefix) }
+
+// FindOwner reports whether the entry is a data allocation.
+func (a *Allocation) FindOwner() (owner cluster.AllocationID, isFound bool) {
+	if !IsDataName(a.Name) {
+		return owner, false
+	}
+	_, err := fmt.Sscanf(a.Name, dataNamePrefix+"%d.%d.%d@", &owner.Group, &owner.CreationEpoch, &owner.Serial)
+	return owner, err == nil && a.Name == MakeDataName(owner, a.ID)
+}
+
+// LostBlobs names blobs of Owner that a data allocation cannot rebuild, by their paths there.
+type LostBlobs struct {
+	Owner cluster.AllocationID `json:"owner"`
+	Paths []string             `json:"paths"`
+}

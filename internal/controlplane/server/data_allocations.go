@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/membership"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const findingOrphanedData api.FindingKind = "orphaned_data"
+
+func (c *controller) planLocations(ctx context.Context, from caller, request *api.LocationRequest) (*[]history.Location, error) {
+	fullNodes := c.health.ListAvoidedNodes()
+	locations, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) ([]history.Location, error) {
+		if err := checkNodeIsInGroup(t.Base, from, request.Owner.Group); err != nil {
+			return nil, err
+		}
+		t.FullNodes, t.Usage = fullNodes, c.health.Overview.GetUsage()
+		return membership.PlanLocations(t, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, location := range *locations {
+		if err := c.syncGroup(ctx, location.ID.Group); err != nil {
+			return nil, err
+		}
+	}
+	return locations, nil
+}
+
+// addDataGrants extends each grant to the allocation's data allocations, for the processes that check grants. Those fetch a key
+// again before they deny, so a new data allocation needs no invalidation. key must have its own copy of the grants.
+func (from caller) addDataGrants(s *state.State, key api.Key) api.Key {
+	if from.kind != nodes && from.kind != gateways {
+		return key
+	}
+	for _, grant := range key.Grants {
+		for _, record := range s.ListDataAllocations(grant.Allocation) {
+			// Any positive OldestVersion hides the whole history of a data allocation.
+			key.Grants = append(key.Grants, api.Grant{Name: record.Name, Allocation: record.ID, Access: grant.Access, OldestVersion: 1})
+		}
+	}
+	slices.SortFunc(key.Grants, func(a, b api.Grant) int { return a.Allocation.Compare(b.Allocation) })
+	return key
+}
+
+// maySee hides data allocations, except that an admin can name an orphan in order to delete it.
+func (from caller) maySee(s *state.State, record *state.AllocationRecord) bool {
+	if api.IsDataName(record.Name) {
+		return from.kind == admins && s.IsOrphan(record)
+	}
+	return from.kind != users || from.key.Allows(record.ID, api.AccessRead)
+}
+
+func listOrphanFindings(s *state.State) (findings []api.Finding) {
+	for _, record := range s.ListOrphans() {
+		findings = append(findings, api.Finding{
+			Kind: findingOrphanedData, Severity: api.HealthHealthy, Subject: "allocation " + record.Name,
+			Description: "it stores content of a deleted allocation",
+			NextStep:    fmt.Sprintf("the nodes delete it; if its owner was lost, run `ostraka allocation delete --force %s`", record.Name),
+		})
+	}
+	return findings
+}
