@@ -39,6 +39,16 @@ Large slots are now separated while there is room. `TestSkewedAllocationsFillThe
 | 150 further nodes | | | 1.046 | 1.07 |
 | 40 nodes, and 10 further | | 1.135 | 1.043 | 1.06 |
 
+On real processes, nodes of 96 MiB were filled with such allocations until the first refusal. These are single runs on a loaded machine, with 10 failure domains:
+
+| Nodes | Duration of the fill | Mean use of the usable space at the first refusal | Note |
+|---|---|---|---|
+| 24 | 8 s | 71% | Plans were 10 s apart. Growth of a slot by 0.75% of a node now starts one. |
+| 26 | 44 s | 81% | Each domain stores a tenth, so those with 2 nodes were full. |
+| 30 | 13 s | 85% | Nodes take no slot in their first 10 s. After further growth to 92%, 2,000 of 2,000 small saves succeeded. |
+
+Seven further nodes left the 30 between 31% and 97%. Three domains got no new node, and no move for balance worsens the spread; the disk use also includes garbage.
+
 ## Costs
 
 Each move gives its target up to 9 new peers. With 600 nodes, the most peers of a node rise from 54 to 135. Charging a move 2%, 5% and 10% of its bytes for each peer above 54 gave 165, 141 and 135, at equal balance.

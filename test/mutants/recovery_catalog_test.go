@@ -64,6 +64,9 @@ var _ = registerMutants([]mutant{
 	{"any-claimant-keeps-the-name", "internal/controlplane/recovery.TestNoClockDecidesBetweenUnrelatedHoldersOfAName", []edit{
 		{"controlplane/recovery/catalog.go", "len(latest) == 1", "len(latest) >= 1"},
 	}},
+	{"old-disk-hides-a-group", "internal/controlplane/server.TestNoGroupIsAcknowledgedThatOneOldDiskCouldHide", []edit{
+		{recoveryQuorumFile, "CountToleratedUnreportedNodes(s) + 2", "CountToleratedUnreportedNodes(s) + 1"},
+	}},
 	{"read-quorum-unreported", "internal/controlplane/server.TestNameIsNotDeniedWhileAReadQuorumIsUnreported", []edit{
 		{recoveryQuorumFile, "cluster.DataCount - 1", "cluster.DataCount"},
 	}},

@@ -68,18 +68,14 @@ func DeleteAllocation(t *state.Transaction, id cluster.AllocationID) {
 
 // checkGroupRecorders precedes a creation, which syncGroup could not undo.
 func checkGroupRecorders(s *state.State) error {
-	if !recovery.NeedsGroupRecorders(s) {
-		return nil
-	}
-	upCount := 0
+	upCount, requiredCount := 0, recovery.CountGroupRecorders(s)
 	for _, node := range s.Nodes {
 		if node.Up {
 			upCount++
 		}
 	}
-	if upCount > recovery.CountToleratedUnreportedNodes(s) {
+	if upCount >= requiredCount {
 		return nil
 	}
-	return api.NewError(api.ErrUnavailable, "%d nodes are up, and a creation needs more than %d", upCount,
-		recovery.CountToleratedUnreportedNodes(s))
+	return api.NewError(api.ErrUnavailable, "%d nodes are up, and a creation needs %d", upCount, requiredCount)
 }

@@ -59,7 +59,6 @@ func countLostNodes(s *state.State) int {
 func CountRequiredVerifiers(s *state.State) int { return min(cluster.DataCount, countExpectedNodes(s)) }
 
 // CountToleratedUnreportedNodes returns the most nodes that a verification may leave unreported, if it has heard each group.
-// More than these record a new group, and at least its first write quorum does.
 func CountToleratedUnreportedNodes(s *state.State) int {
 	return max(cluster.WriteQuorum-1, countExpectedNodes(s)/unreportedNodeDivisor)
 }
@@ -71,9 +70,13 @@ func CountRequiredRecorders(s *state.State) int {
 	return min(CountToleratedUnreportedNodes(s)+1, nodeCount/2+1, nodeCount)
 }
 
-// NeedsGroupRecorders reports whether a verification can leave all the holders of a write unreported.
-func NeedsGroupRecorders(s *state.State) bool {
-	return CountToleratedUnreportedNodes(s) >= cluster.WriteQuorum
+// CountGroupRecorders returns how many nodes must store a new group, so that a verification hears two, of which one may have
+// an old disk. It is 0 if too few nodes exist for more than MaxUnreportedNodes to be unreported: a write quorum then suffices.
+func CountGroupRecorders(s *state.State) int {
+	if countExpectedNodes(s)-CountRequiredVerifiers(s) <= MaxUnreportedNodes {
+		return 0
+	}
+	return CountToleratedUnreportedNodes(s) + 2
 }
 
 // isLatestDisk reports whether the state knows of no disk that the node has registered after that of diskID.

@@ -153,10 +153,10 @@ func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) err
 
 // syncGroup returns once every verification would hear a node that has seen a state with the group.
 func (c *controller) syncGroup(ctx context.Context, id cluster.GroupID) error {
-	if uint32(id) <= c.syncRounds.syncedGroupID.Load() || !etcdmember.ReadState(c.mirror, recovery.NeedsGroupRecorders) {
+	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountGroupRecorders)
+	if uint32(id) <= c.syncRounds.syncedGroupID.Load() || requiredCount == 0 {
 		return nil
 	}
-	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes) + 1
 	if err := c.waitForRecorders(requiredCount); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -98,21 +99,27 @@ func TestLargeClusterIsCompleteOnceEachGroupHasSixHeardMembers(t *testing.T) {
 	c.createAllocation("later")
 }
 
-func TestLargeClusterAcknowledgesNoGroupThatOnlyAQuarterHasRecorded(t *testing.T) {
+// A verification can leave all other recorders unreported.
+func TestNoGroupIsAcknowledgedThatOneOldDiskCouldHide(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(smallestLargeClusterSize)
-	for _, node := range nodes[cluster.WriteQuorum:] {
-		node.Client.Close()
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*health.MaxRoundTimeout)
-	defer cancel()
-	require.Error(t, getError(c.admin.CreateAllocation(ctx, "film")))
-	waitUntil(t, func() bool { return c.countNodesUp() == cluster.WriteQuorum })
-	require.Error(t, getError(c.admin.CreateAllocation(newShortContext(t), "later")))
+	for nodeCount, runningCount := range map[int]int{12: cluster.WriteQuorum, smallestLargeClusterSize: cluster.WriteQuorum + 1} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			nodes := c.startNodes(nodeCount)
+			for _, node := range nodes[runningCount:] {
+				node.Client.Close()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*health.MaxRoundTimeout)
+			defer cancel()
+			require.Error(t, getError(c.admin.CreateAllocation(ctx, "film")))
+			waitUntil(t, func() bool { return c.countNodesUp() == runningCount })
+			require.Error(t, getError(c.admin.CreateAllocation(newShortContext(t), "later")))
 
-	c.restartNodes(nodes[cluster.WriteQuorum])()
-	c.createAllocation("later")
+			c.restartNodes(nodes[runningCount])()
+			c.createAllocation("later")
+		})
+	}
 }
 
 func (c *testCluster) countNodesUp() int {

@@ -103,6 +103,16 @@ func TestMembersWithAnotherHistoryReleaseNothing(t *testing.T) {
 	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), rebuild.ErrHistoryUnknown, "the members have pruned that batch")
 }
 
+// The members of a reissued group ID have never heard of the allocation.
+func TestMembersWithoutTheAllocationReleaseNoTentativeFirstBatch(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	node, allocation := c.Nodes[1], client.Allocation
+	allocation.Serial++
+	release := &rebuild.Release{Transport: node.Process, Group: c.Group, Allocation: allocation, HasTail: true, Store: node.Store}
+	require.ErrorContains(t, runRelease(t, c, release), "only the slots 0000000000 confirm")
+}
+
 func TestChangeOfEverySlotKeepsFiles(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")

@@ -162,7 +162,7 @@ func (s *simulation) createAllocation() {
 		s.reportViolation("the ID of the readable group %d is issued again", group.ID)
 	}
 	s.recordEvent("began a creation", created.Name, created.ID, group.GetNodes())
-	if recovery.NeedsGroupRecorders(c.state) && s.syncRunningNodes() <= recovery.CountToleratedUnreportedNodes(c.state) {
+	if requiredCount := recovery.CountGroupRecorders(c.state); requiredCount > 0 && s.syncRunningNodes() < requiredCount {
 		return
 	}
 	for _, member := range group.Members {
