@@ -19,6 +19,7 @@ Each was reproduced before its fix, unless the row says otherwise. The tests are
 | Two holders of an exclusive lock: after a conflict, one locks its conflict copy | That lock gets `ESTALE` |
 | Two holders: a last-writer-wins save gives the file a new ID | It keeps the ID |
 | Two holders: `stat` shows a deleted lock file for 1 s | The lock expires the cached name |
+| A lock on a file that another machine has renamed and changed shows the old content. Found by reading | Reads get `ESTALE`. Following the file would need an index by ID |
 | The timer publishes half of an append that the kernel has split at a page, and another mount's append follows | The timer waits for the remainder |
 | After an outage above the timeout, appends continue behind a gap, and only the close fails | The next write fails too |
 | An open just after a failed close reads the refused content | The close detaches the node |
@@ -48,6 +49,7 @@ A mount by a user other than root remains untested, because the machine's `/dev/
 | Behavior | Reason |
 |---|---|
 | Creating a file that another machine has deleted is no conflict | It replaces nothing |
+| A lock on a directory holds only on one machine | The kernel does not pass it to FUSE |
 | A dead holder's lock record stays until its file is locked again | It blocks nobody, and `ostraka locks` shows it as expired. The record of a deleted file is a leak of about 100 bytes |
 | A save by one process advances the bases of its user's other processes, also outdated ones | The contract says so, for programs that save through a child. An editor can thereby replace a colleague's save that `sed -i` has since extended |
 | With a retention of 0, an open file that was replaced becomes unreadable, and a range write to it gets no conflict copy | It needs pins. The calls fail, and the written ranges stay in the cache directory |

@@ -104,7 +104,8 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHand
 		if current.fileID == n.entry.fileID {
 			n.adoptLockedVersion(&current, h)
 		}
-		hasOutdatedPages, adopted = n.hasOutdatedPages, n.entry.stamp
+		h.isUnrefreshed = current.fileID != n.entry.fileID && !n.isUnlinked
+		hasOutdatedPages, adopted = n.hasOutdatedPages || h.isUnrefreshed, n.entry.stamp
 	})
 	n.releaseLock()
 	if hasOutdatedPages {

@@ -33,6 +33,8 @@ type fileHandle struct {
 	unreadBase stamp
 	hasWritten bool
 	flockType  uint32
+	// isUnrefreshed means that the last lock did not find the file under its name. It may have other content under a new one.
+	isUnrefreshed bool
 	// isClosed means that some descriptor was closed. Another one, or a mapping, may remain.
 	isClosed bool
 	// hasLostAppends means that bytes which the handle has appended were dropped. Its next write fails, or the file would have a gap.

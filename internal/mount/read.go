@@ -32,8 +32,13 @@ func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer [
 func (f *fileSystem) readFile(ctx context.Context, n *node, h *fileHandle, buffer []byte, offset int64) ([]byte, error) {
 	for {
 		var version *content.Version
-		var hasEdit, isFenced bool
-		f.runLocked(func() { version, hasEdit, isFenced, h.unreadBase = n.entry.content, n.edit != nil, h.isFenced, stamp{} })
+		var hasEdit, isFenced, isUnrefreshed bool
+		f.runLocked(func() {
+			version, hasEdit, isFenced, isUnrefreshed, h.unreadBase = n.entry.content, n.edit != nil, h.isFenced, h.isUnrefreshed, stamp{}
+		})
+		if isUnrefreshed {
+			return nil, syscall.ESTALE
+		}
 		if isFenced {
 			return nil, engine.ErrLockLost
 		}

@@ -25,7 +25,7 @@ func TestOverlaps(t *testing.T) {
 		"OpenAfterFailedClose": testOpenAfterFailedClose, "AppendedRecordsStayWhole": testAppendedRecordsStayWhole,
 		"RemovalAfterRefusal": testRemovalAfterRefusal, "DirectoryRenameDuringSave": testDirectoryRenameDuringSave,
 		"CloseAfterFailedUnlock": testCloseAfterFailedUnlock, "UnlockFollowsRelease": testUnlockFollowsRelease,
-		"LockOfDeletedFile": testLockOfDeletedFile,
+		"LockOfDeletedFile": testLockOfDeletedFile, "LockOfRenamedFile": testLockOfRenamedFile,
 	})
 }
 
@@ -153,6 +153,19 @@ func testLockOfDeletedFile(t *testing.T, f *fixture) {
 	require.NoError(t, lockFile(f.second.openFile("lock", os.O_WRONLY|os.O_CREATE), unix.LOCK_EX))
 	require.NoError(t, lockFile(ours, unix.LOCK_EX))
 	require.Equal(t, f.second.statFile("lock").Ino, f.first.statFile("lock").Ino)
+}
+
+func testLockOfRenamedFile(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("old"))
+	ours := f.first.openFile("file", os.O_RDONLY)
+	require.Equal(t, "old", readStart(ours))
+	f.second.requireScript("mv file moved; printf new >moved")
+	require.NoError(t, lockFile(ours, unix.LOCK_SH))
+	_, err := ours.ReadAt(make([]byte, 1), 0)
+	require.ErrorIs(t, err, syscall.ESTALE)
+	f.second.requireScript("mv moved file")
+	require.NoError(t, lockFile(ours, unix.LOCK_SH))
+	require.Equal(t, "new", readStart(ours))
 }
 
 func testLastWriterKeepsLock(t *testing.T, f *fixture) {
