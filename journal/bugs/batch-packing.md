@@ -18,3 +18,5 @@ Found by an independent test of the clients and the guards, by a model (`client_
 
 **Open.** On an overloaded machine, 512 concurrent copies of 32,768 extents still failed 2 of 213 saves in another bucket (`guards_copy_burst_fails_other_buckets`).
 No further fix was tried. A gateway does not know a copy's extents when it admits the request, so a lower limit would also refuse ordinary parallel copies, and a queue would delay their failure without a quorum beyond 5 s.
+
+The gateway now [queues such copies](../admission.md).

@@ -26,3 +26,5 @@ downloads some of their read-ahead; neither was timed.
 It measures the peak of the heap. In two traced runs, about 280 MB were live while downloads started, presumably as each holds a stripe until its timer runs, and the collector
 let the heap double from there. Afterwards 128 and 140 MB were live, and within 20 s the resident size fell to 181 and 191 MiB.
 So the stalled downloads hold what the manual says, and the burst does not. No fix was tried: a limit on first stripes, or more frequent collections, would slow other downloads.
+
+[Admission](../admission.md) has since fixed the open case.
