@@ -48,6 +48,18 @@ No run had an answer of 500. In the second second after the overload, the chosen
 **The goals of 1.3x for other allocations and 2x for other keys are missed:** they rise 3 to 7 and 4 to 9 times. The delay no longer grows with the burst, so it arises behind the queues.
 It was not profiled; all ten nodes share one disk and the generators' cores. On the busy host, 48 writes for each bucket in place of 256 halved the others' p99, but raised the burst's from 0.9 s to between 2.5 and 3.7 s.
 
+## Cost
+
+The commits just before and after the queues alternated, in closed loops of 2 s through one gateway with 8 cores. The figures are op/s.
+
+| Workload | Before | After |
+|---|---|---|
+| Studio mix, 128 connections | 22,700, 27,100, 26,600 | 25,500, 25,700, 27,000 |
+| Opens of 4 MiB, 100 connections | 1,294, 1,282, 1,346 | 1,296, 1,297, 1,362 |
+| Saves of 4 KiB to one bucket, 500 connections | 23,800, 31,200, 32,500 | 23,400, 23,300, 23,000 |
+
+So one bucket's peak through one gateway falls by a quarter, to twice the burst that it must absorb. A limit of 512 would probably restore it, and lengthen the batches that others wait behind.
+
 ## The other changes, each by itself
 
 | Change | Before | After |
