@@ -75,7 +75,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [control-plane](control-plane.md) | Controllers embed etcd, and mirror it in memory | Superseded in part by [controller-recovery.md](controller-recovery.md), for controllers that have lost state |
 | [controller-recovery](controller-recovery.md) | Controllers recover their state from the nodes | Superseded in part by [recovery-without-force.md](recovery-without-force.md), for the forced recovery |
 | [etcd-maintenance](etcd-maintenance.md) | Peer addresses come from the flags, and the database reclaims its space | Current |
-| [placement](placement.md) | Groups reuse member sets | Current |
+| [placement](placement.md) | Groups reuse member sets | Superseded in part by [placement-by-bytes.md](placement-by-bytes.md), for the load of a node |
 | [membership](membership.md) | Drains, replacement and rebalancing | Superseded in part by [handover.md](handover.md), for the end of a copy and the release of former members |
 | [slow-node-drain](slow-node-drain.md) | Naming and draining a slow node | Superseded in part by [handover.md](handover.md), for the end of a drain |
 | [status](status.md) | A survey in two rounds proves redundancy under writes | Superseded in part by [health-model.md](health-model.md), for what counts as healthy |
@@ -85,6 +85,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [recovery-without-force](recovery-without-force.md) | A recovery waits until each holder is heard or declared lost | Current |
 | [control-changes-on-nodes](control-changes-on-nodes.md) | Nodes sync keys, grants and the pause of repair | Current |
 | [status-evidence](status-evidence.md) | The status asserts only what it has measured | Current |
+| [placement-by-bytes](placement-by-bytes.md) | Slots are placed and balanced by bytes | Current |
 
 ## Interfaces
 
@@ -124,6 +125,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-s3-calls](independent-test-s3-calls.md) | An attempt to apply an S3 call twice or late | Current |
 | [independent-test-working-copies](independent-test-working-copies.md) | An attempt to make working copies lose files | Current |
 | [independent-test-status-evidence](independent-test-status-evidence.md) | An attempt to break the status's evidence, the lineage and the scrub | Current |
+| [independent-test-mount](independent-test-mount.md) | An attempt to make the mount lose or mix a save | Current |
+| [independent-test-pruning](independent-test-pruning.md) | An attempt to break pruning and bounded blobs | Current |
 
 ## Measurements
 

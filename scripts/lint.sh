@@ -43,7 +43,5 @@ npm run --silent lint
 go vet ./...
 GOOS=darwin GOARCH=arm64 go build ./client
 GOOS=windows GOARCH=amd64 go build ./client
-# go vet checks this experiment's package, but not the overlay that puts it into a node.
-experiments/pebblestore/build.sh /dev/null
 # A shared cache returns findings with the paths of other clones. If those are deleted, their nolint comments are ignored.
 GOLANGCI_LINT_CACHE=$PWD/.tools/golangci-lint-cache "$golangci_lint_prefix/bin/golangci-lint" run --allow-parallel-runners ./...

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds an ostraka binary whose nodes store everything in plain Pebble. Run it in the repository's root.
+# Builds an ostraka binary whose nodes store everything in plain Pebble. Run it in the root of a checkout of commit 9d44eb3:
+# later nodes need space reservations and two devices, which this store lacks.
 #
 # usage: build.sh OUTPUT [BUILD_FLAG...]
 set -euo pipefail
