@@ -62,12 +62,17 @@ func (a *Allocation) CreateSnapshot(ctx context.Context, name string, options Sn
 	if !options.LockedUntil.IsZero() {
 		snapshot.LockedUntil, err = options.LockedUntil.UnixNano(), a.checkSnapshotLock(ctx, options.LockedUntil)
 	}
+	call := a.getHandle().AtCurrentVersion().BeginCall()
+	change := history.Change{Kind: history.ChangeCreateSnapshot, Snapshot: new(snapshot), Version: history.CurrentVersion}
+	if version := a.getHandle().GetPinnedVersion(); err == nil && version != nil {
+		change.Version = *version
+		err = checkVersionGranted(ctx, call, &change)
+	}
 	var result history.Result
 	if err == nil {
 		var m mutation
-		version := cmp.Or(a.getHandle().GetPinnedVersion(), new(uint64(history.CurrentVersion)))
-		m.AddChange(history.Change{Kind: history.ChangeCreateSnapshot, Snapshot: new(snapshot), Version: *version})
-		result, err = a.getHandle().AtCurrentVersion().BeginCall().Commit(ctx, &m.Mutation)
+		m.AddChange(change)
+		result, err = call.Commit(ctx, &m.Mutation)
 	}
 	if err != nil {
 		return Snapshot{}, a.wrapSnapshotError("create", name, err)

@@ -117,6 +117,8 @@ func testSnapshotRights(t *testing.T, c *clustertest.Cluster) {
 	require.NoError(t, err)
 	_, _, err = early.Get(ctx, "file")
 	require.ErrorIs(t, err, client.ErrPermission)
+	_, err = early.CreateSnapshot(ctx, "before-grant", client.SnapshotOptions{})
+	require.ErrorIs(t, err, client.ErrPermission)
 
 	requireExitCode(t, exitUsage, c.Run("snapshot", "create", "rights", "locked", "--locked-until", "2001-01-01"))
 	c.MustRun("snapshot", "create", "rights", "locked", "--locked-until", time.Now().Add(time.Hour).Format(time.RFC3339))
