@@ -11,22 +11,35 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
+// serveDelayedWrite returns the status of a write that waits in its home's socket while another save of its path is acknowledged.
+func serveDelayedWrite(t *testing.T, getSentBefore func(current wire.ClockReading) wire.ClockReading) history.Status {
+	b := newTestbed(t)
+	otherWriter, request := b.attachMembers(b.router.config.Self), makeTestRequest()
+	request.SentBefore = getSentBefore(b.router.getHomeState().Clock)
+	b.clock.Advance(time.Second)
+	otherWriter.Put("file", "later")
+	b.clock.Advance(time.Second)
+	var reply *wire.WriteReply
+	b.router.ServeWrite(request, func(value codec.Value) { reply = value.(*wire.WriteReply) })
+	require.True(t, b.clock.AdvanceUntil(time.Second, func() bool { return reply != nil }))
+	require.NoError(t, reply.Err)
+	return reply.Result.Status
+}
+
 func TestHomeCountsTheTimeInItsSocket(t *testing.T) {
-	for isRestarted, expected := range map[bool]history.Status{false: history.StatusConflict, true: history.StatusOK} {
-		b := newTestbed(t)
-		otherWriter, request := b.attachMembers(b.router.config.Self), makeTestRequest()
-		if request.SentBefore = b.router.getHomeState().Clock; isRestarted {
-			request.SentBefore.ClockID--
-		}
-		b.clock.Advance(time.Second)
-		otherWriter.Put("file", "later")
-		b.clock.Advance(time.Second)
-		var reply *wire.WriteReply
-		b.router.ServeWrite(request, func(value codec.Value) { reply = value.(*wire.WriteReply) })
-		require.True(t, b.clock.AdvanceUntil(time.Second, func() bool { return reply != nil }))
-		require.NoError(t, reply.Err)
-		require.Equal(t, expected, reply.Result.Status)
+	require.Equal(t, history.StatusConflict, serveDelayedWrite(t, func(current wire.ClockReading) wire.ClockReading { return current }))
+}
+
+func TestKnownBugFirstWriteToAPausedHomeReplacesLaterSave(t *testing.T) {
+	for name, getSentBefore := range map[string]func(wire.ClockReading) wire.ClockReading{
+		"no earlier reply": func(wire.ClockReading) wire.ClockReading { return wire.ClockReading{} },
+		"restarted home": func(current wire.ClockReading) wire.ClockReading {
+			return wire.ClockReading{ClockID: current.ClockID - 1}
+		},
+	} {
+		require.Equal(t, history.StatusOK, serveDelayedWrite(t, getSentBefore), "%s: the bug no longer shows", name)
 	}
+	t.Skip("known bug: without a reply from this run of the home, the age of a forwarded write omits its time in transit")
 }
 
 func TestBoundOfHomeClockIsTightAndNeverTooLow(t *testing.T) {
