@@ -47,6 +47,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [versions](versions.md) | One table of messages, negotiated wire versions, and a cluster version | Current |
 | [wake-ups](wake-ups.md) | A lone message is written without a hand-off | Current |
 | [paused-node](paused-node.md) | What a paused node and a new connection cost | Current |
+| [admission](admission.md) | Requests are admitted by their queueing delay, fairly by allocation and key | Current |
 
 ## Nodes
 
@@ -127,6 +128,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-status-evidence](independent-test-status-evidence.md) | An attempt to break the status's evidence, the lineage and the scrub | Current |
 | [independent-test-mount](independent-test-mount.md) | An attempt to make the mount lose or mix a save | Current |
 | [independent-test-pruning](independent-test-pruning.md) | An attempt to break pruning and bounded blobs | Current |
+| [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
 
 ## Measurements
 

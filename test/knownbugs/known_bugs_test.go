@@ -68,7 +68,7 @@ func TestManualLinksEachScriptOnce(t *testing.T) {
 func TestManualLinksEachPackageTestOnce(t *testing.T) {
 	repository := os.DirFS(repositoryRoot)
 	var declared []string
-	for _, directory := range []string{"client", "cmd", "internal"} {
+	for _, directory := range []string{"client", "cmd", "internal", "test/mount"} {
 		require.NoError(t, fs.WalkDir(repository, directory, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, "_test.go") {
 				return err
