@@ -2,7 +2,7 @@
 
 Status: current
 
-It covers [snapshots.md](snapshots.md), and took only about 10 minutes. Each experiment ran once, on 11 nodes and one controller, before data allocations existed.
+It covers [snapshots.md](snapshots.md), and took only about 10 minutes. Each experiment ran once, with one controller and 11 nodes, or 20 for a spread allocation.
 
 ## Found: an unknown outcome for a refused snapshot
 
@@ -19,6 +19,7 @@ But the command reported an outage and an unknown outcome. The client now checks
 | `put`, `rm`, `mv`, `cp`, `restore`, PutObject, DeleteObject and CreateMultipartUpload on a read-only allocation | Refused |
 | `get`, `ls`, `stat`, `diff`, `cp`, `restore` and `watch` of a version from before the key's grant | Refused |
 | One watcher during those faults, and while 5 nodes are paused and then killed under writes | 180 events in order for 180 acknowledged saves, and none for the 3 refused ones |
+| A spread allocation with a retention of 0 deletes five files, of which a locked snapshot keeps four | The prune releases only the fifth, and the four are intact. The forced deletion is refused |
 
 ## Two missed conflicts stay open
 
@@ -29,4 +30,5 @@ But the command reported an outage and an unknown outcome. The client now checks
 
 ## Not tried
 
-Data allocations, schedules on full disks, and the forced deletion of a locked allocation that has lost five members for good. No run confirmed that a batch was undone under the watcher.
+Snapshots during faults of data groups, schedules on full disks, and the forced deletion of a locked allocation that the controllers count as lost.
+15 s after five members restarted with empty disks, that deletion still failed as unavailable. No run confirmed that a batch was undone under the watcher.
