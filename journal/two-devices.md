@@ -26,10 +26,11 @@ That run refused most saves for 5 s after each restart, because the compactor wa
 
 The test of a full flash found a stall that one device has too. After a failed compaction, Pebble skips those keys for 30 s, and picks a further one only after an ingestion.
 The checkpointer waited for that compaction, and so blocked every write for good. It now waits only while one runs.
-In one of four such runs, a node was down after its restart on the full flash. Its log was not kept, so the cause is unknown.
+In one of six such runs, a node was down after its restart on the full flash. Its log was not kept, so the cause is unknown.
 
 ## Limits
 
 - Nothing was timed on a real or emulated hard disk, so the limit of 17 KiB is an estimate.
 - Reads of both devices share one queue, and one goroutine compacts both.
+- The fault test has no such nodes. One trial with them was stopped before its final reads.
 - A node that refuses to start is only `node_down` in the status. Its log has the cause.
