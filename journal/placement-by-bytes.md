@@ -49,6 +49,8 @@ On real processes, nodes of 96 MiB were filled with such allocations until the f
 
 Seven further nodes left the 30 between 31% and 97%. Three domains got no new node, and no move for balance worsens the spread; the disk use also includes garbage.
 
+When 4 of 60 nodes, one of 15 failure domains, were killed, each survivor rebuilt 1 or 2 groups, at a mean of 1.8.
+
 ## Costs
 
 Each move gives its target up to 9 new peers. With 600 nodes, the most peers of a node rise from 54 to 135. Charging a move 2%, 5% and 10% of its bytes for each peer above 54 gave 165, 141 and 135, at equal balance.

@@ -36,12 +36,12 @@ func listNodes(command *cobra.Command, _ []string) error {
 			return cmp.Or(cmp.Compare(a.FailureDomain, b.FailureDomain), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 		})
 		return printResult(command, nodes, func(output io.Writer) {
-			fmt.Fprintln(output, "NAME\tSTATE\tADDRESS\tDOMAIN\tCAPACITY\tALLOCATIONS\tGROUPS\tINCOMING\tFORMER\tRELEASE\tWIRE\tUSED\tAVAILABLE")
+			fmt.Fprintln(output, "NAME\tSTATE\tADDRESS\tDOMAIN\tCAPACITY\tALLOCATIONS\tGROUPS\tINCOMING\tFORMER\tUSED\tAVAILABLE\tRELEASE\tWIRE")
 			for _, node := range nodes {
 				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\n", escapeText(node.Name), formatNodeState(&node),
 					escapeText(node.Address), escapeText(node.FailureDomain), formatSize(node.CapacityBytes),
-					node.Allocations, node.Groups, node.IncomingGroups, node.FormerGroups, formatBuildColumns(node.Build),
-					formatSize(node.UsedBytes), formatSize(node.AvailableBytes))
+					node.Allocations, node.Groups, node.IncomingGroups, node.FormerGroups,
+					formatSize(node.UsedBytes), formatSize(node.AvailableBytes), formatBuildColumns(node.Build))
 			}
 		})
 	})
