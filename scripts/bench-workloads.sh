@@ -22,6 +22,7 @@ get_workload_flags() { # WORKLOAD
     put-4k-512) echo "$save $small --concurrency 512" ;;
     get-4k) echo "$open $small" ;;
     put-64k) echo "$save $medium" ;;
+    put-256k) echo "$save --min-size 256KiB --max-size 256KiB" ;;
     get-64k) echo "$open $medium" ;;
     put-one) echo "$save $small --concurrency 1" ;;
     get-one) echo "$open $small --concurrency 1 --allocations 10" ;;
@@ -30,6 +31,8 @@ get_workload_flags() { # WORKLOAD
     list) echo "--mix list=1 $small" ;;
     create-buckets) echo "--allocations 1000 --allocation-prefix b$RANDOM- --preload 0 --duration 1ms --warm-up 0s" ;;
     busy-bucket) echo "$save $small --allocations 1 --paths 100000 --zipf 0 --concurrency 500" ;;
+    busy-bucket-64k) echo "$save $medium --allocations 1 --paths 100000 --zipf 0 --concurrency 500" ;;
+    paced-4k | paced-64k | paced-256k) echo "$save --min-size ${1//[^0-9]/}KiB --max-size ${1//[^0-9]/}KiB --rate 500 --concurrency 2048" ;;
     put-paused) echo "$save $small $two_windows --rate 200" ;;
     studio-paused) echo "$two_windows --rate 25000" ;;
     *) echo "unknown workload $1" >&2 && return 1 ;;

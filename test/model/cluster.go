@@ -43,9 +43,9 @@ type coordinator struct {
 	stored           [N]batchSet
 	certified        [N]batchSet
 
-	witnesses        [N]runID
-	needsCertificate bool     // of the next batch
-	fastDecided      batchSet // checker state
+	witnesses    [N]runID
+	isNextNarrow bool
+	fastDecided  batchSet // checker state
 }
 
 // message is an Accept, or a Certify if parent is 0. It stays deliverable forever.
@@ -78,6 +78,7 @@ type cluster struct {
 	chains       []batchSet
 	inline       batchSet
 	wide         batchSet // subset of inline
+	narrow       batchSet // subset of inline: with witnesses, those that their own ballot sends without extra fragments
 	writesToPath [pathCount]batchSet
 	members      []member
 	maps         [][N]int // member index by epoch and slot
@@ -255,7 +256,7 @@ func (c *cluster) handleMessage(m *member, msg *message, b ballot) bool {
 		if msg.isRecovery && c.rules.has(keptWideSentNarrow) {
 			m.extras |= msg.fragments & c.wide & (1 << msg.chain.getHead())
 		} else {
-			m.extras |= msg.fragments & c.wide
+			m.extras |= msg.fragments & c.getSentExtras(&c.coordinators[msg.coordinator])
 		}
 		if m.undone != 0 {
 			c.collectGarbage(m)
@@ -309,7 +310,7 @@ const (
 // Only holders supply the fragments of a wide batch.
 func (c *cluster) countFragments(replies []replica, index int) (count int) {
 	for i := range replies {
-		if reply := &replies[i]; !c.wide.hasIndex(index) || reply.history.hasIndex(index) {
+		if reply := &replies[i]; c.witnesses == nil && !c.wide.hasIndex(index) || reply.history.hasIndex(index) {
 			count += int(reply.fragments>>index&1 + reply.extras>>index&1)
 		}
 	}
@@ -341,10 +342,7 @@ func (c *cluster) startRecovery(co *coordinator, used slotSet, preferFragments b
 			fragments[slot] = co.replies[slot].fragments
 		}
 	}
-	plan := planRecovery(replies, co.joining.countSlots(), c.chains, c.inline, c.wide, &c.variant)
-	if c.witnesses != nil {
-		plan = c.planWithWitnesses(replies, co.joining.countSlots(), plan.base)
-	}
+	plan := c.planAnyRecovery(replies, co.joining.countSlots())
 	if plan.hasTwoHolderVerdict && plan.blocked {
 		c.statistics[twoHolderWaitCount]++
 	} else if plan.hasTwoHolderVerdict {
@@ -363,7 +361,7 @@ func (c *cluster) startRecovery(co *coordinator, used slotSet, preferFragments b
 	msg := message{parent: plan.base, committed: plan.base, chain: plan.kept,
 		fragments: plan.rebuild, certified: plan.covered, isRecovery: true}
 	if !rebuildable.hasAll(msg.fragments) && !c.rules.has(longestHistoryWins) {
-		if c.mode != narrowOnly {
+		if c.mode != narrowOnly || c.witnesses != nil {
 			c.checkRebuild(replies, used, plan)
 		}
 		return message{}, recoveryLacksFragments
@@ -403,7 +401,11 @@ func (c *cluster) appendBatch(co *coordinator, msg *message, kind batchKind, pat
 	}
 	index := len(c.batches)
 	b := batch{kind: kind, epoch: co.ballot.getEpoch(), blob: index, ballot: co.ballot, witnesses: co.witnesses}
-	b.needsCertificate = co.needsCertificate
+	isBehindNarrow := c.narrow&co.chain&^co.plan.kept&^c.getCertifiable(co) != 0 && !c.hasDefect(fastPathBehindNarrow)
+	b.needsCertificate = co.isNextNarrow || isBehindNarrow
+	if co.isNextNarrow && kind == inlineWrite {
+		c.narrow |= 1 << index
+	}
 	if kind == stagedWrite {
 		staging &= c.getAnsweringSlots(co.mapEpoch)
 	}
@@ -485,19 +487,15 @@ func (c *cluster) deliverMessage(msg *message, slots slotSet) {
 		c.logStep("%v Accept %v (fragments %v, certificate %v) to %v: stored by %v",
 			co.ballot, msg.chain, msg.fragments, msg.certified, slots, acknowledged)
 	}
-	fastQuorum := N
-	if c.rules.has(fastPathNine) {
-		fastQuorum = N - 1
-	} else if c.rules.has(decideWithoutCertificate) {
-		fastQuorum = W
+	for rest := co.chain &^ co.plan.kept; rest != 0 && c.checksOnlyFastPath(); rest &= rest - 1 {
+		if index := rest.getFirst(); !c.batches[index].needsCertificate && countSets(&co.accepted, index) == N {
+			co.fastDecided = c.chains[index]
+		}
 	}
 	for rest := co.chain &^ co.decided &^ genesis; rest != 0 && acknowledged != 0; rest &^= 1 << rest.getHead() {
 		index := rest.getHead()
 		allowsFastPath := c.hasFastPath() && (c.witnesses == nil || c.batches[index].ballot == co.ballot && !c.batches[index].needsCertificate)
-		isFast := allowsFastPath && countSets(&co.accepted, index) >= fastQuorum
-		if isFast {
-			co.fastDecided = c.chains[index]
-		}
+		isFast := allowsFastPath && countSets(&co.accepted, index) >= c.getFastQuorum(co.ballot)
 		if isFast || countSets(&co.certified, index) >= W {
 			co.decided = c.chains[index]
 			c.recordDecision(co)

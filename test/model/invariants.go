@@ -59,10 +59,10 @@ func (c *cluster) checkAllRecoveries() {
 		replies := buffer[:0]
 		for slot := range N {
 			if used.hasSlot(slot) {
-				replies = append(replies, c.getCurrentMember(slot).replica)
+				replies = append(replies, c.makeReply(c.getCurrentMember(slot)))
 			}
 		}
-		switch plan := planRecovery(replies, joiningCount, c.chains, c.inline, c.wide, &c.variant); {
+		switch plan := c.planAnyRecovery(replies, joiningCount); {
 		case plan.blocked && len(replies) >= W:
 			c.reportViolation("liveness: a recovery from replies %v is blocked", used)
 		case plan.blocked:

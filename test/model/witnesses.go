@@ -1,14 +1,20 @@
 package main
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// witnessModel selects the rules in which each batch names the runs of its members. Every restart begins a new run.
+// witnessModel selects the product's rules. Each batch names the runs of its members, and every restart begins a new run.
+// Unless it is narrow, an inlineWrite has two fragments for each member, and fastQuorum members decide it without a certificate.
 type witnessModel struct {
 	// amnesiacs can each restart on any earlier state, repeatedly, also while their earlier process keeps running.
-	// With more than two, only the batches that the fast path has decided are checked.
+	// With more than two, only the batches that all members have accepted are checked.
 	amnesiacs slotSet
 	defect    witnessDefect
 }
+
+const fastQuorum = 8
 
 type witnessDefect int
 
@@ -18,8 +24,16 @@ const (
 	fastPathNeverWaits
 	countsAnyRun
 	refutesKeptBatch
-	waitsForChildOnly
-	checksCertifiedPath // no defect of the rules: it shows their limit
+	judgesChildOnly
+	fastQuorumSeven
+	longestTailWins
+	twoWitnessesRefute
+	waitsBesideFourJoining
+	omitsExtras
+	fastPathBehindNarrow
+	keptNarrowStaysNarrow
+	beginsWithNarrowTail // no defect of the rules: the first coordinator is of an earlier release
+	checksCertifiedPath  // no defect of the rules: it shows their limit
 )
 
 // runID identifies one run of a member's process. 0 is unknown.
@@ -37,6 +51,80 @@ func (v *variant) getAmnesiacs() slotSet {
 
 func (v *variant) checksOnlyFastPath() bool {
 	return v.getAmnesiacs().countSlots() > 2 && v.witnesses.defect != checksCertifiedPath
+}
+
+func (v *variant) hasDefect(defect witnessDefect) bool {
+	return v.witnesses != nil && v.witnesses.defect == defect
+}
+
+// isEarlierRelease reports whether the coordinator of b creates narrow batches, whose fast path needs all members.
+func (c *cluster) isEarlierRelease(b ballot) bool {
+	return (c.hasDefect(beginsWithNarrowTail) || c.hasDefect(keptNarrowStaysNarrow)) && b == c.coordinators[0].ballot
+}
+
+func (c *cluster) getFastQuorum(b ballot) int {
+	switch {
+	case c.rules.has(fastPathNine):
+		return N - 1
+	case c.rules.has(decideWithoutCertificate), c.hasDefect(fastQuorumSeven):
+		return W
+	case c.witnesses != nil && !c.isEarlierRelease(b):
+		return fastQuorum
+	}
+	return N
+}
+
+// getSentExtras returns the batches whose extra fragment accompanies their usual one in an Accept of co.
+func (c *cluster) getSentExtras(co *coordinator) batchSet {
+	switch {
+	case c.witnesses == nil || c.isEarlierRelease(co.ballot) || c.hasDefect(omitsExtras):
+		return c.wide
+	case c.hasDefect(keptNarrowStaysNarrow):
+		return c.inline &^ c.coordinators[0].chain
+	}
+	return c.inline &^ (c.narrow &^ co.plan.kept)
+}
+
+// planAnyRecovery applies the verdicts of the variant.
+func (c *cluster) planAnyRecovery(replies []replica, joiningCount int) recoveryPlan {
+	if c.witnesses != nil {
+		return c.planWithWitnesses(replies, joiningCount)
+	}
+	return planRecovery(replies, joiningCount, c.chains, c.inline, c.wide, &c.variant)
+}
+
+func (c *cluster) mayHaveTakenFastPath(replies []replica, joiningCount, index int) bool {
+	replyCount, witnessCount := c.countLacking(replies, index)
+	switch {
+	case c.batches[index].needsCertificate, witnessCount == N-fastQuorum && c.hasDefect(twoWitnessesRefute):
+		return false
+	case c.isEarlierRelease(c.batches[index].ballot):
+		return replyCount <= 1 && replyCount+joiningCount <= N-K
+	}
+	mayBeRebuilt := N-replyCount-joiningCount >= wideHolderCount || c.hasDefect(waitsBesideFourJoining)
+	return witnessCount <= N-c.getFastQuorum(c.batches[index].ballot) && replyCount <= N-K && mayBeRebuilt
+}
+
+// findFastPathChain returns the longest extension of kept that the fast path may have decided.
+func (c *cluster) findFastPathChain(replies []replica, joiningCount int, kept batchSet) batchSet {
+	latest := kept
+	for i := range replies {
+		history := replies[i].history
+		order := cmp.Compare(c.batches[history.getHead()].ballot, c.batches[latest.getHead()].ballot)
+		if c.hasDefect(longestTailWins) {
+			order = 0
+		}
+		if history.hasAll(kept) && cmp.Or(order, history.getVersion()-latest.getVersion()) > 0 {
+			latest = history
+		}
+	}
+	if c.hasDefect(judgesChildOnly) {
+		latest = latest.getPrefix(kept.getVersion() + 1)
+	}
+	for latest != kept && !c.mayHaveTakenFastPath(replies, joiningCount, latest.getHead()) {
+		latest &^= 1 << latest.getHead()
+	}
+	return latest
 }
 
 func (c *cluster) getRunID(m *member) runID {
@@ -92,17 +180,20 @@ func (c *cluster) mayBeDecided(r *reader, index int) bool {
 	return !isRefuted(replyCount, witnessCount)
 }
 
-// planWithWitnesses replaces planRecovery. base is the highest committed chain among the replies.
-func (c *cluster) planWithWitnesses(replies []replica, joiningCount int, base batchSet) recoveryPlan {
-	defect, highest := c.witnesses.defect, &replies[0]
+// planWithWitnesses replaces planRecovery.
+func (c *cluster) planWithWitnesses(replies []replica, joiningCount int) recoveryPlan {
+	defect, highest, base := c.witnesses.defect, &replies[0], genesis
 	var candidates, covered batchSet
 	for i := range replies {
 		reply := &replies[i]
 		if reply.certificate.isHigher(highest.certificate) {
 			highest = reply
 		}
+		if reply.committed.getVersion() > base.getVersion() {
+			base = reply.committed
+		}
 		candidates |= reply.history
-		covered |= reply.getCovered() | c.chains[(reply.getMissing(c.inline, 0, 0)|genesis).getHead()]
+		covered |= reply.getCovered() | c.chains[(reply.getMissing(c.inline, 0, 0)|reply.history&reply.repaired|genesis).getHead()]
 	}
 	isCertified := func(index int) bool {
 		replyCount, witnessCount := c.countLacking(replies, index)
@@ -119,23 +210,22 @@ func (c *cluster) planWithWitnesses(replies []replica, joiningCount int, base ba
 		return len(replies)-replyCount >= K
 	}
 	plan := recoveryPlan{base: base, kept: base}
-	for _, mustKeep := range []func(int) bool{isCertified, hasHolders} {
+	extendKept := func(mustKeep func(int) bool) {
 		for rest := candidates &^ plan.kept; rest != 0; rest &= rest - 1 {
 			if index := rest.getFirst(); c.chains[index] == plan.kept|1<<index && mustKeep(index) {
 				plan.kept = c.chains[index]
 			}
 		}
 	}
-	for rest := candidates &^ plan.kept; rest != 0 && defect != fastPathNeverWaits; rest &= rest - 1 {
-		index := rest.getFirst()
-		if !c.chains[index].hasAll(plan.kept) || defect == waitsForChildOnly && c.chains[index] != plan.kept|1<<index {
-			continue
-		}
-		replyCount, witnessCount := c.countLacking(replies, index)
-		if !c.batches[index].needsCertificate && witnessCount == 0 && replyCount+joiningCount <= N-K {
-			plan.blocked = true
-		}
+	extendKept(isCertified)
+	fast := c.findFastPathChain(replies, joiningCount, plan.kept)
+	needed := fast & c.inline &^ plan.kept &^ covered
+	if lacking := needed &^ c.getRebuildable(replies, needed); lacking != 0 {
+		plan.blocked = defect != fastPathNeverWaits
+		fast &= 1<<lacking.getFirst() - 1
 	}
+	plan.kept = fast
+	extendKept(hasHolders)
 	plan.covered = base | plan.kept&covered
 	plan.rebuild = plan.kept & c.inline &^ plan.covered
 	return plan

@@ -16,7 +16,9 @@ const (
 
 var _ = registerMutants([]mutant{
 	// The counterexamples of journal/commit-rule.md, under the same names.
-	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{{recoveryFile, "return nil, errNoWitness", "continue"}}},
+	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{
+		{witnessesFile, "-joiningCount < erasure", "-maxLostCount*min(joiningCount, 1) < erasure"},
+	}},
 	{"read-quorum-five", "TestReadQuorumFive", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 5"}}},
 	{
 		"short-certificate", "TestShortCertificate", []edit{
@@ -41,13 +43,12 @@ var _ = registerMutants([]mutant{
 			{"replication/history/blobs.go", "a.setBlobRecord(key, blobRecord{isStaged: true})", ""},
 		},
 	},
-	{"staged-blob-collected-with-batch", "TestStagedBlobCollectedWithBatch", []edit{{tailFile, "if !entry.withoutFragments {", `
+	{"staged-blob-collected-with-batch", "TestStagedBlobCollectedWithBatch", []edit{{tailFile, "entry.batch.Parent}", `entry.batch.Parent}
 		for _, blob := range entry.effects.Named {
 			if len(entry.batch.InlineBlobs) == 0 {
 				undone.Blobs = append(undone.Blobs, blob.ID)
 			}
-		}
-		if !entry.withoutFragments {`}}},
+		}`}}},
 	{
 		"shortcut-uses-reply-state", "TestShortcutUsesReplyState", []edit{
 			{readRuleFile, "max(r.version, r.leadership.decided.Version)", "r.version"},
@@ -93,12 +94,7 @@ var _ = registerMutants([]mutant{
 	},
 	{
 		"decide-without-certificate", "TestDecideWithoutCertificate", []edit{
-			{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 7"},
-		},
-	},
-	{
-		"fast-path-nine", "TestFastPathNine", []edit{
-			{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 9"},
+			{chainFile, "Count() >= fastQuorum", "Count() >= 7"},
 		},
 	},
 	{

@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
 		{"node/node/write.go", "written.DeferReply()", ""},
 	}},
-	{"fast-path-beside-a-down-member", travelTimeTest, []edit{{chainFile, "health.down|health.slow != 0,", "false,"}}},
+	{"fast-path-beside-three-down", travelTimeTest, []edit{{chainFile, "<= fastPathSpareCount", "<= cluster.MemberCount"}}},
 	{
 		"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{
 			{"replication/coordinator/coordinator.go", "c.announceAbandonment(c.term)", ""},

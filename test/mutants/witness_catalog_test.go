@@ -13,14 +13,14 @@ var _ = registerMutants([]mutant{
 		{readRuleFile, "isWitness(&batch.Witnesses, slot, reply.RunID)", "true"},
 	}},
 	{"fast-path-tolerates-three-losses", "TestFastPathWriteSurvivesOldDisks", []edit{
-		{witnessesFile, "joiningCount > maxLostCount", "joiningCount >= maxLostCount"},
+		{witnessesFile, "> fastPathSpareCount+maxOldDiskCount", ">= fastPathSpareCount+maxOldDiskCount"},
 	}},
 	{"counts-any-run", "TestMembersThatLostTheirPromiseDecideNothingForALowerBallot", []edit{
 		{sendFile, "t.witnesses.HasOther(slot, reply.RunID)", "false"},
 	}},
 	{"refutes-kept-batch", "TestVotesOfEarlierRunsDoNotUndoABatchThatARecoveryKept", []edit{{recoveryFile, "absent.witnessCount = 0", ""}}},
-	{"waits-for-child-only", "TestFastPathBatchProtectsItsUncertifiedParent", []edit{
-		{recoveryFile, "if mayHaveTakenFastPath(", "if held.batch.GetParent() == head && mayHaveTakenFastPath("},
+	{"judges-child-only", "TestFastPathBatchProtectsItsUncertifiedParent", []edit{
+		{recoveryFile, "return mayHaveTakenFastPath(", "return held.batch.GetParent() == parent && mayHaveTakenFastPath("},
 	}},
 	{"wrong-checksums-undo-fast-path", "TestWriteSurvivesTransientWrongChecksumsBesideOldDisk", []edit{
 		{recoveryFile, "countHolders(votes, kept.batch) >= cluster.WriteQuorum", "false"},

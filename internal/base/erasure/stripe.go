@@ -22,18 +22,23 @@ var (
 // vectorSize is the block size of the SIMD kernels. A shorter remainder takes a slow scalar path.
 const vectorSize = 64
 
-var getEncoder = sync.OnceValue(func() reedsolomon.Encoder {
-	encoder, err := reedsolomon.New(cluster.DataCount, cluster.MemberCount-cluster.DataCount, reedsolomon.WithMaxGoroutines(1))
+var (
+	getEncoder     = sync.OnceValue(func() reedsolomon.Encoder { return newEncoder(len(Fragments{})) })
+	getWideEncoder = sync.OnceValue(func() reedsolomon.Encoder { return newEncoder(len(WideFragments{})) })
+)
+
+func newEncoder(fragmentCount int) reedsolomon.Encoder {
+	encoder, err := reedsolomon.New(cluster.DataCount, fragmentCount-cluster.DataCount, reedsolomon.WithMaxGoroutines(1))
 	if err != nil {
 		panic(fmt.Sprintf("erasure: create encoder: %v", err))
 	}
 	return encoder
-})
+}
 
 // shardTables recycles the argument of the encoder, which escapes to the heap.
-var shardTables = sync.Pool{New: func() any { return new(Fragments) }}
+var shardTables = sync.Pool{New: func() any { return new(WideFragments) }}
 
-func releaseShardTable(shards *Fragments) {
+func releaseShardTable(shards *WideFragments) {
 	clear(shards[:])
 	shardTables.Put(shards)
 }
@@ -53,37 +58,40 @@ func Encode(blob cluster.UniqueID, stripe uint32, data []byte) Fragments {
 
 // EncodeInto is Encode with the fragments stored in buffer, which must not overlap
 // data. It allocates if the capacity of buffer is below GetBufferSize(len(data)).
-func EncodeInto(buffer []byte, blob cluster.UniqueID, stripe uint32, data []byte) Fragments {
+func EncodeInto(buffer []byte, blob cluster.UniqueID, stripe uint32, data []byte) (fragments Fragments) {
+	encodeFragments(getEncoder(), fragments[:], buffer, blob, stripe, data)
+	return fragments
+}
+
+func encodeFragments(encoder reedsolomon.Encoder, fragments [][]byte, buffer []byte, blob cluster.UniqueID, stripe uint32, data []byte) {
 	if len(data) > StripeSize {
 		panic(fmt.Sprintf("erasure: stripe of %d bytes exceeds %d", len(data), StripeSize))
 	}
-	bufferSize := GetBufferSize(len(data))
-	if cap(buffer) < bufferSize {
-		buffer = make([]byte, bufferSize)
+	shardSize, fragmentSize := GetShardSize(len(data)), GetFragmentSize(len(data))
+	stride := alignToVector(fragmentSize)
+	if cap(buffer) < len(fragments)*stride {
+		buffer = make([]byte, len(fragments)*stride)
 	}
-	shardSize, fragmentSize, stride := GetShardSize(len(data)), GetFragmentSize(len(data)), bufferSize/cluster.MemberCount
 
 	// Each byte offset is coded independently, so the encoder may run over whole
 	// vectors: what it computes past shardSize is overwritten or discarded.
-	shards := shardTables.Get().(*Fragments)
+	shards := shardTables.Get().(*WideFragments)
 	defer releaseShardTable(shards)
-	for slot := range shards {
+	for slot := range fragments {
 		shards[slot] = buffer[slot*stride : slot*stride+alignToVector(shardSize)]
 		if slot < cluster.DataCount {
 			clear(shards[slot][copy(shards[slot], getShardRange(data, slot)):])
 		}
 	}
-	if err := getEncoder().Encode(shards[:]); err != nil {
+	if err := encoder.Encode(shards[:len(fragments)]); err != nil {
 		panic(fmt.Sprintf("erasure: encode stripe of %d bytes: %v", len(data), err))
 	}
 
-	var fragments Fragments
 	stripeChecksum := xxh3.Hash(data)
-	for slot, shard := range shards {
+	for slot, shard := range shards[:len(fragments)] {
 		fragments[slot] = shard[:fragmentSize:fragmentSize]
 		writeTrailer(blob, stripe, cluster.Slot(slot), fragments[slot], stripeChecksum)
 	}
-	return fragments
 }
 
 // getShardRange returns the part of a stripe's data that the data shard at index holds.
@@ -97,6 +105,10 @@ func getShardRange(data []byte, index int) []byte {
 // stripe checksum. The caller has verified each fragment. Decode writes nothing past
 // the appended bytes, does not modify fragments, and returns output unextended on error.
 func Decode(output []byte, fragments *Fragments, size int) ([]byte, error) {
+	return decodeFragments(getEncoder(), output, fragments[:], size)
+}
+
+func decodeFragments(encoder reedsolomon.Encoder, output []byte, fragments [][]byte, size int) ([]byte, error) {
 	stripeChecksum, err := checkFragments(fragments, size)
 	if err != nil {
 		return output, err
@@ -104,7 +116,7 @@ func Decode(output []byte, fragments *Fragments, size int) ([]byte, error) {
 	extended := slices.Grow(output, size)[:len(output)+size]
 	data := extended[len(output):]
 
-	shards := shardTables.Get().(*Fragments)
+	shards := shardTables.Get().(*WideFragments)
 	defer releaseShardTable(shards)
 	for slot, fragment := range fragments {
 		if fragment != nil {
@@ -114,7 +126,7 @@ func Decode(output []byte, fragments *Fragments, size int) ([]byte, error) {
 			shards[slot] = getShardRange(data, slot)[:0]
 		}
 	}
-	if err := getEncoder().ReconstructData(shards[:]); err != nil {
+	if err := encoder.ReconstructData(shards[:len(fragments)]); err != nil {
 		return output, fmt.Errorf("reconstruct stripe of %d bytes: %w", size, err)
 	}
 	for slot, shard := range shards[:cluster.DataCount] {
@@ -167,7 +179,7 @@ func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fr
 	if fragments[slot] != nil {
 		return fragments[slot], nil
 	}
-	stripeChecksum, err := checkFragments(fragments, size)
+	stripeChecksum, err := checkFragments(fragments[:], size)
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +188,7 @@ func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fr
 	defer scratchBuffers.Put(scratch)
 	*scratch = slices.Grow((*scratch)[:0], cluster.DataCount*shardSize)
 
-	shards := shardTables.Get().(*Fragments)
+	shards := shardTables.Get().(*WideFragments)
 	defer releaseShardTable(shards)
 	isRequired := make([]bool, cluster.MemberCount)
 	for index, fragment := range fragments {
@@ -189,7 +201,7 @@ func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fr
 			shards[index], isRequired[index] = (*scratch)[index*shardSize:index*shardSize:(index+1)*shardSize], true
 		}
 	}
-	if err := getEncoder().ReconstructSome(shards[:], isRequired); err != nil {
+	if err := getEncoder().ReconstructSome(shards[:len(fragments)], isRequired); err != nil {
 		return nil, fmt.Errorf("reconstruct slot %d of a stripe of %d bytes: %w", slot, size, err)
 	}
 	if err := checkDataShards(shards, size, stripeChecksum); err != nil {
@@ -200,7 +212,7 @@ func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fr
 }
 
 // checkDataShards verifies that the data shards are a stripe of size bytes with stripeChecksum, padded with zeros.
-func checkDataShards(shards *Fragments, size int, stripeChecksum uint64) error {
+func checkDataShards(shards *WideFragments, size int, stripeChecksum uint64) error {
 	var hasher xxh3.Hasher
 	for index, shard := range shards[:cluster.DataCount] {
 		dataSize := max(0, min(len(shard), size-index*len(shard)))
@@ -220,7 +232,7 @@ func compareStripeChecksum(actual, expected uint64) error {
 }
 
 // checkFragments returns the stripe checksum of fragments that suffice for a stripe of size bytes.
-func checkFragments(fragments *Fragments, size int) (stripeChecksum uint64, err error) {
+func checkFragments(fragments [][]byte, size int) (stripeChecksum uint64, err error) {
 	if size < 0 || size > StripeSize {
 		return 0, fmt.Errorf("%w: stripe size %d is outside [0, %d]", ErrInconsistent, size, StripeSize)
 	}

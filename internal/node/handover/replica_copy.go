@@ -74,18 +74,22 @@ func (c *replicaCopy) copyVotingState(done func(error)) {
 		done(err)
 		return
 	}
-	addresses := make([]wire.FragmentAddress, len(blobs))
-	for i, blob := range blobs {
-		addresses[i] = wire.FragmentAddress{Blob: blob, Slot: c.group.Incoming.Slot}
+	var addresses []wire.FragmentAddress
+	slot, fragments := c.group.Incoming.Slot, map[wire.FragmentAddress][]byte{}
+	for _, blob := range blobs {
+		addresses = append(addresses,
+			wire.FragmentAddress{Blob: blob, Slot: erasure.GetExtraSlot(slot)}, wire.FragmentAddress{Blob: blob, Slot: slot})
 	}
-	fragments := map[cluster.UniqueID][]byte{}
 	collect := func(address wire.FragmentAddress, fragment []byte) error {
-		fragments[address.Blob] = fragment
+		fragments[address] = fragment
 		return nil
+	}
+	isAbsent := func(blob cluster.UniqueID) bool {
+		return fragments[wire.FragmentAddress{Blob: blob, Slot: slot}] == nil
 	}
 	c.fetchFragments(addresses, collect, func(err error) {
 		// The fragment is damaged, or the predecessor has lost its disk. Once it resumes, the batch is decided or dropped.
-		if err == nil && slices.ContainsFunc(blobs, func(blob cluster.UniqueID) bool { return fragments[blob] == nil }) {
+		if err == nil && slices.ContainsFunc(blobs, isAbsent) {
 			err = fmt.Errorf("allocation %v: the slot's member lacks a fragment of an undecided write", c.Allocation)
 		}
 		if err == nil {

@@ -55,16 +55,15 @@ func TestTailIsResolvedWithThreeMembersPaused(t *testing.T) {
 	c.RequireConverged(10 * time.Second)
 }
 
-// Four restarted members may have lost a batch that all ten had accepted, so its rollback needs five that lack it.
 func TestTailIsFoundAtStartAndAwaitsQuorum(t *testing.T) {
-	for holderCount, requiredCount := range map[int]int{1: 7, 2: 7, 3: 8, 4: 9, 5: 10, 6: 7} {
+	for holderCount := 1; holderCount <= cluster.WriteQuorum; holderCount++ {
 		c, client := startCluster(t)
 		crashDuringWrite(c, client, holderCount)
 		c.KillNodes(allNodes...)
-		c.RestartNodes(allNodes[:requiredCount-1]...)
+		c.RestartNodes(allNodes[:cluster.WriteQuorum-1]...)
 		c.Clock.Advance(time.Minute)
 		require.Equal(t, 1, c.GetStatus(1).TentativeCount, "%d holders", holderCount)
-		c.RestartNodes(allNodes[requiredCount-1])
+		c.RestartNodes(allNodes[cluster.WriteQuorum-1])
 		c.RequireConverged(10 * time.Second)
 	}
 }

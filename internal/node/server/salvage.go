@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -187,6 +188,10 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 			return
 		}
 		allocation, address := replica.ParseFragmentKey(key)
+		if erasure.IsExtraSlot(address.Slot) {
+			// Only a vote uses it, and a salvaged store has none.
+			return
+		}
 		if !isFrameValid && s.node.HasLeft(allocation.Group) {
 			// The fragment's checksum does not cover the allocation, so the group may never have existed.
 			return

@@ -28,9 +28,9 @@ func TestKnownBugUndecidedWriteBlocksReadsWithSixMembers(t *testing.T) {
 // The failed read may be temporary, and the batch acknowledged: TestReadErrorsDoNotRollBackAnAcknowledgedWrite.
 func TestKnownBugUnreadableFragmentBlocksRecoveryBesideJoiningMembers(t *testing.T) {
 	s := newScenario(t)
-	s.startWrite("012345", "x", "undecided")
+	s.startWrite("012", "x", "undecided")
 	s.wipeMembers("789")
-	s.crashMembers("6")
+	s.crashMembers("56")
 	s.getMember(0).store.SetReadError(kv.ErrFragmentUnreadable)
 	client := s.newClient()
 	write := client.put("y", "content")

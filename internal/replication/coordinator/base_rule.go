@@ -91,7 +91,7 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 }
 
 // computeBound returns the highest version that the replies in sent may have decided.
-// A decision needs the Accept replies of all members or the certificates of W, and a silent member may have sent either.
+// A decision needs the Accept replies of fastQuorum members or the certificates of W, and a silent member may have sent either.
 func computeBound(reporters cluster.SlotSet, sent *[cluster.MemberCount]wire.Acknowledgements) uint64 {
 	if reporters.Count() < cluster.DataCount {
 		return history.NoBaseVersion
@@ -102,7 +102,7 @@ func computeBound(reporters cluster.SlotSet, sent *[cluster.MemberCount]wire.Ack
 	}
 	slices.Sort(accepted)
 	slices.Sort(certified)
-	return max(accepted[toleratedOldDisks], certified[toleratedCount+toleratedOldDisks])
+	return max(accepted[fastPathSpareCount+toleratedOldDisks], certified[toleratedCount+toleratedOldDisks])
 }
 
 // getReportWait returns how long a write of age waits for further reports.

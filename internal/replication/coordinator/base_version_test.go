@@ -11,7 +11,7 @@ import (
 
 func TestWriteConflictsWithAKeptBatchThatWasNotAcknowledged(t *testing.T) {
 	s := newScenario(t)
-	holder, firstWrite := s.startWrite("01234567", "x", "first")
+	holder, firstWrite := s.startWrite("012345", "x", "first")
 	other := s.newClient()
 	secondWrite := other.put("x", "second")
 	other.run(allMembers)
@@ -24,7 +24,7 @@ func TestWriteConflictsWithAKeptBatchThatWasNotAcknowledged(t *testing.T) {
 
 func TestOldDiskCausesNoConflict(t *testing.T) {
 	s := newScenario(t)
-	_, firstWrite := s.startWrite(allMembers, "x", "first")
+	_, firstWrite := s.startWrite(firstEight, "x", "first")
 	firstWrite.requireApplied()
 	s.revertFirstMember()
 
@@ -37,7 +37,7 @@ func TestOldDiskCausesNoConflict(t *testing.T) {
 func TestFastPathEndsAtItsLimit(t *testing.T) {
 	s := newScenario(t)
 	client := s.newClient()
-	client.health[0] = wire.HealthSlow
+	client.setHealth("012", wire.HealthSlow)
 	write := client.put("x", "content")
 	client.prepare(allMembers)
 	client.deliver(wire.KindAccept, allMembers)

@@ -143,22 +143,27 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 		Witnesses:  t.witnesses,
 		Undone:     t.undone,
 		Operations: make([]history.Operation, len(writes)),
-		// Another coordinator can then tell from the other members that the batch is not acknowledged yet.
-		NeedsCertificate: health.down|health.slow != 0,
+		// With too few members for the fast path, another coordinator can tell from them that the batch is not acknowledged yet.
+		IsWide: (health.down|health.slow).Count() <= fastPathSpareCount && erasure.IsWideSize(countInlineBytes(writes)),
 	}
+	// A decision includes the ancestors, which a recovery must rebuild unless a certificate covers them.
+	batch.NeedsCertificate = !batch.IsWide || t.lastNarrowVersion > t.certifiable
 	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock)
-	fragments := make([]erasure.Fragments, 0, len(writes))
+	fragments := make([]erasure.WideFragments, 0, len(writes))
 	for i, s := range writes {
 		if !s.KnownVersionFixed {
 			// Every copy of the operation will be above a decided version, unlike a tentative one.
 			s.Operation.KnownVersion, s.KnownVersionFixed = t.decided.Version, true
 		}
-		fragments = encodeInlineBlobs(fragments, s, c.env.IDs)
+		fragments = encodeInlineBlobs(fragments, s, c.env.IDs, batch.IsWide)
 		batch.Operations[i] = s.Operation
 		if base := &batch.Operations[i].BaseVersion; *base != history.NoBaseVersion {
 			// A base version from a read exceeds the head only if the ballot is lost.
 			*base = min(*base, t.head.Version)
 		}
+	}
+	if !batch.IsWide {
+		t.lastNarrowVersion = batch.Version
 	}
 	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now)
 	for _, s := range writes {
@@ -167,6 +172,15 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	entry.submissions, t.undone = slices.Concat(writes, recoveries), nil
 	c.extendCertifiable(t)
 	return true
+}
+
+func countInlineBytes(writes []*Submission) (byteCount int64) {
+	for _, s := range writes {
+		for _, payload := range s.Payloads {
+			byteCount += int64(len(payload))
+		}
+	}
+	return byteCount
 }
 
 // dequeueSubmissions takes one batch from the queue. It stops at a submission that needs a later term.
@@ -217,7 +231,7 @@ func (c *Coordinator) extendCertifiable(t *term) {
 	}
 }
 
-// decideBatches acknowledges the batches up to the last one that all N members accepted, or W certified.
+// decideBatches acknowledges the batches up to the last one that fastQuorum members accepted, or W certified.
 func (c *Coordinator) decideBatches(t *term) {
 	c.extendCertifiable(t)
 	undecided := t.getUndecided()
@@ -226,7 +240,7 @@ func (c *Coordinator) decideBatches(t *term) {
 		version := entry.batch.Version
 		// A kept batch has the witnesses of another ballot.
 		allowsFastPath := !entry.batch.NeedsCertificate && entry.batch.Ballot == t.ballot
-		if (allowsFastPath && t.getAcceptors(version) == cluster.AllSlots) || t.getCertifiers(version).Count() >= cluster.WriteQuorum {
+		if (allowsFastPath && t.getAcceptors(version).Count() >= fastQuorum) || t.getCertifiers(version).Count() >= cluster.WriteQuorum {
 			break
 		}
 	}

@@ -54,15 +54,21 @@ func TestRecoveryCompletesAtSixAndRollsBackBelow(t *testing.T) {
 }
 
 func TestRecoveryRollsBackBatchWithDamagedSixthFragment(t *testing.T) {
-	s := newScenario(t)
-	s.startWrite("012345", "x", "X")
-	holder := s.getMember(0)
-	require.True(t, holder.store.CorruptFragment(replica.MakeFragmentKey(testAllocation, wire.FragmentAddress{
-		Blob: holder.loadTail(t)[0].InlineBlobs[0].ID, Slot: holder.replica.GetHeader().Slot,
-	})))
-	s.completeWrite(allMembers)
-	requireConverged(s)
-	s.requireContent(allMembers, "x", "")
+	for damaged, expected := range map[string]string{"012": "X", "0123": ""} {
+		s := newScenario(t)
+		s.startWrite("012345", "x", "X")
+		blob := s.getMember(0).loadTail(t)[0].InlineBlobs[0].ID
+		for slot := range parseSlots(damaged).All() {
+			store := s.getMember(slot).store
+			require.True(t, store.CorruptFragment(makeExtraKey(blob, slot)))
+			if slot < 3 {
+				require.True(t, store.CorruptFragment(replica.MakeFragmentKey(testAllocation, wire.FragmentAddress{Blob: blob, Slot: slot})))
+			}
+		}
+		s.completeWrite(allMembers)
+		requireConverged(s)
+		s.requireContent("012345", "x", expected)
+	}
 }
 
 func TestRecoveryEndsWithDamagedFragmentAndThreeJoiningMembers(t *testing.T) {
@@ -149,10 +155,10 @@ func TestWriteWithoutInlineFragmentsTakesOneRound(t *testing.T) {
 	write.requireApplied()
 }
 
-func TestCertifiedPathStartsAtOnceForSlowMember(t *testing.T) {
+func TestCertifiedPathStartsAtOnceForThreeSlowMembers(t *testing.T) {
 	s := newScenario(t)
 	client := s.decideWrite(allMembers, "x", "X")
-	client.health[9] = wire.HealthSlow
+	client.setHealth("789", wire.HealthSlow)
 	write := client.put("y", "Y")
 	client.deliver(wire.KindAccept, firstSeven)
 	client.deliver(wire.KindCertify, firstSeven)
@@ -164,8 +170,7 @@ func TestDecidedBatchIsRetainedOnlyBrieflyForSlowMembers(t *testing.T) {
 		client := newScenario(t).decideWrite(allMembers, "x", "X")
 		client.health[8], client.health[9] = wire.HealthSlow, health
 		write := client.put("y", "Y")
-		client.deliver(wire.KindAccept, "01234567")
-		client.deliver(wire.KindCertify, firstSeven)
+		client.deliver(wire.KindAccept, firstEight)
 		write.requireApplied()
 
 		client.advanceClock(expectedAge - 1)
@@ -349,7 +354,7 @@ func TestLaterBatchesDoNotDelayARead(t *testing.T) {
 func TestFileWithFiveFragmentsIsUnavailable(t *testing.T) {
 	s := newScenario(t)
 	s.decideWrite(allMembers, "x", "old")
-	s.decideWrite(firstSeven, "x", "new")
+	s.decideWrite(firstSeven, "x", "new").deliver(wire.KindCommit, firstSeven)
 	s.completeWrite(lastSeven)
 	client := s.newClient()
 	read := client.get("x")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -17,23 +18,24 @@ import (
 
 func TestSixRepliesNeverWait(t *testing.T) {
 	s := newScenario(t)
-	_, acknowledged := s.startWrite(allMembers, "x", "X")
+	_, acknowledged := s.startWrite("01236789", "x", "X")
 	acknowledged.requireApplied()
 	s.replaceMembers("9")
-	s.revertFirstMember()
+	s.revertMembers("01")
 
 	client := s.newClient()
 	write := client.put("y", "Y")
 	client.run("0123459")
 	require.ErrorIs(t, write.err, wire.ErrUnavailable)
-	require.ErrorIs(t, write.err, errNoWitness)
+	require.ErrorIs(t, write.err, errTooFewFragments)
 	s.completeWrite(allMembers)
 	s.requireContent(allMembers, "x", "X")
 }
 
 func TestSixRepliesDecideIfAllOthersAreJoining(t *testing.T) {
 	s := newScenario(t)
-	s.startWrite("01234", "x", "X")
+	s.startWrite("01", "x", "X")
+	s.crashMembers(allMembers)
 	s.replaceMembers("6789")
 	s.completeWrite(allMembers)
 	s.requireContent(allMembers, "x", "")
@@ -83,11 +85,12 @@ func TestOptionalCertificate(t *testing.T) {
 	s := newScenario(t)
 	s.decideWrite(firstSeven, "x", "X")
 	s.replaceMembers("3456")
+	s.getMember(0).store.SetReadError(kv.ErrFragmentUnreadable)
 	s.startWrite("3456", "y", "Y")
 	s.crashMembers("3456")
 
 	s.completeWrite(lastSeven)
-	require.Equal(t, uint64(1), s.getMember(3).replica.Inspect().MissingFragments, "x is kept, although only 3 of its fragments remain")
+	require.Equal(t, uint64(1), s.getMember(3).replica.Inspect().MissingFragments, "x is kept, although only 4 of its fragments are readable")
 }
 
 func TestOptionalCertificateWithFragments(t *testing.T) {
@@ -104,7 +107,7 @@ func TestOptionalCertificateWithFragments(t *testing.T) {
 
 func TestMissingIsNotCovered(t *testing.T) {
 	s := newScenario(t)
-	first, _ := s.startWrite(firstSeven, "x", "X")
+	first, _ := s.startWrite(firstSeven, "x", narrowContent)
 	// Member 7 accepts x without its fragment, and a higher ballot then replaces its certificate.
 	message := first.takeMessages(wire.KindAccept, "7")[0]
 	accept := decodeRequest[wire.Accept](t, message)
@@ -115,7 +118,7 @@ func TestMissingIsNotCovered(t *testing.T) {
 	require.Equal(t, wire.StatusOK, s.getMember(7).replica.Certify(&wire.Certify{Ballot: higher}).Status)
 
 	s.completeWrite("0123478")
-	s.requireContent(allMembers, "x", "X")
+	s.requireContent(allMembers, "x", narrowContent)
 }
 
 // stageBlob stores a staged blob on the first seven members, and returns the write that names it.
@@ -219,7 +222,7 @@ func TestMetadataOnlyCatchUp(t *testing.T) {
 
 func TestJoiningAcceptsOldEpoch(t *testing.T) {
 	s := newScenario(t)
-	first, delayed := s.startWrite("01234", "x", "X")
+	first, delayed := s.startWrite("0123", "x", "X")
 	s.decideWrite(firstSeven, "x", "Y")
 	s.wipeMembers("56")
 	first.deliver(wire.KindAccept, "56789")
@@ -307,15 +310,15 @@ func TestDecideWithoutCertificate(t *testing.T) {
 	s.requireContent(allMembers, "x", "X")
 }
 
-func TestFastPathNine(t *testing.T) {
+func TestFastPathNeedsEightMembers(t *testing.T) {
 	s := newScenario(t)
-	client, write := s.startWrite("012345678", "x", "X")
+	client, write := s.startWrite(firstSeven, "x", "X")
 	require.False(t, write.isDone)
-	client.deliver(wire.KindAccept, "9")
+	client.deliver(wire.KindAccept, "7")
 	write.requireApplied()
-	s.revertFirstMember()
-	s.completeWrite("0123459")
-	s.requireContent(allMembers, "x", "X")
+	s.revertMembers("01")
+	s.completeWrite("0123489")
+	s.requireContent("012389", "x", "X")
 }
 
 func TestDeleteAtUndo(t *testing.T) {

@@ -15,7 +15,7 @@ func (s *scenario) requireUndecidable(slots string) {
 	client := s.newClient()
 	write, read := client.put("unrelated", "content"), client.get("x")
 	client.run(slots)
-	require.ErrorIs(s.t, write.err, errNoWitness)
+	require.ErrorIs(s.t, write.err, errTooFewFragments)
 	require.ErrorIs(s.t, read.err, wire.ErrUnavailable)
 }
 
@@ -37,8 +37,7 @@ func TestFastPathWriteSurvivesOldDisks(t *testing.T) {
 		_, write := s.startWrite(allMembers, "x", "X")
 		write.requireApplied()
 		s.revertMembers(test.oldDisks)
-		s.requireUndecidable(test.reachable)
-		s.completeWrite(allMembers)
+		s.completeWrite(test.reachable)
 		s.requireContent(allMembers, "x", "X")
 	}
 }
@@ -52,8 +51,7 @@ func TestWriteSurvivesTwoImagesFromAfterItsPrepare(t *testing.T) {
 
 	s.getMember(0).restart(firstImage)
 	s.getMember(1).restart(secondImage)
-	s.requireUndecidable(firstSeven)
-	s.requireContent("01234567", "x", "X")
+	s.requireContent(firstSeven, "x", "X")
 }
 
 func TestDeletionOnSevenMembersSurvivesTwoOldDisks(t *testing.T) {
@@ -70,11 +68,11 @@ func TestDeletionOnSevenMembersSurvivesTwoOldDisks(t *testing.T) {
 	}
 }
 
-func TestPutWithFiveFragmentsIsUnavailableAndNotRolledBack(t *testing.T) {
+func TestPutWithTwoReachableHoldersIsNotRolledBack(t *testing.T) {
 	s := newScenario(t)
 	s.decideWrite(firstSeven, "x", "X")
 	s.revertMembers("01")
-	s.completeWrite(allMembers)
+	s.completeWrite("0123789")
 	reader := s.newClient()
 	read := reader.get("x")
 	reader.run(allMembers)
@@ -85,6 +83,14 @@ func TestWriteSurvivesTransientWrongChecksumsBesideOldDisk(t *testing.T) {
 	s := newScenario(t)
 	_, write := s.startWrite(allMembers, "x", "acknowledged")
 	write.requireApplied()
+	s.requireSurvivalOfWrongChecksums()
+
+	s = newScenario(t)
+	s.storeNarrowBatch(allMembers, "x", "acknowledged")
+	s.requireSurvivalOfWrongChecksums()
+}
+
+func (s *scenario) requireSurvivalOfWrongChecksums() {
 	s.revertFirstMember()
 	for slot := range parseSlots("1234").All() {
 		s.getMember(slot).store.SetReadError(kv.ErrFragmentDamaged)
@@ -134,58 +140,18 @@ func TestFastPathBatchProtectsItsUncertifiedParent(t *testing.T) {
 	s := newScenario(t)
 	client := s.decideWrite(allMembers, "base", "B")
 	client.deliver(wire.KindCommit, allMembers)
-	client.health[9] = wire.HealthSlow
+	client.put("narrow", narrowContent)
+	narrowAccepts := client.takeMessages(wire.KindAccept, allMembers)
 	parent := client.put("x", "X")
-	client.health[9] = wire.HealthUp
+	for _, message := range narrowAccepts {
+		client.deliverMessage(message)
+	}
+	client.advanceClock(maxCertifyDelay)
 	client.put("y", "Y")
 	client.deliver(wire.KindAccept, allMembers)
 	parent.requireApplied()
 	s.revertMembers("01")
-	s.requireUndecidable(firstSeven)
-	s.requireContent(allMembers, "x", "X")
-}
-
-func TestSevenMembersRollBackWithAnyEvidence(t *testing.T) {
-	for name, leaveFiveHolders := range map[string]func(*scenario){
-		"one witness lacks the batch": func(s *scenario) {
-			s.startWrite("01234", "x", "X")
-			s.crashMembers("012345")
-		},
-		"the batch needs a certificate": func(s *scenario) {
-			client := s.newClient()
-			client.health[9] = wire.HealthDown
-			client.put("x", "X")
-			client.prepare(firstSeven)
-			client.deliver(wire.KindAccept, "01234")
-			s.crashMembers(allMembers)
-		},
-		"the coordinator has abandoned the batch": func(s *scenario) {
-			client, _ := s.startWrite("01234", "x", "X")
-			s.crashMembers("56789")
-			client.advanceClock(stallTimeout)
-			client.deliver(wire.KindCommit, "0")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t)
-			leaveFiveHolders(s)
-			s.completeWrite(firstSeven)
-			s.requireContent(firstSeven, "x", "")
-		})
-	}
-}
-
-func TestBatchWithoutWitnessesToleratesOneOldDisk(t *testing.T) {
-	s := newScenario(t)
-	for _, member := range s.members {
-		member.runID = 0
-	}
-	s.startWrite("01234", "x", "X")
-	s.crashMembers(allMembers)
-	s.replaceMembers("9")
-	s.requireUndecidable("0123459")
-	s.completeWrite(firstSeven)
-	s.requireContent(firstSeven, "x", "")
+	s.requireContent(firstSeven, "x", "X")
 }
 
 func TestTenRestartedMembersRollBackBelowSixHolders(t *testing.T) {

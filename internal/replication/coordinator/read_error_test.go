@@ -9,12 +9,12 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// The write is acknowledged on the fast path. Six votes with five holders would roll it back if the other four counted as joining.
+// The write is acknowledged on the fast path. Six votes with two holders would roll it back if the other four counted as joining.
 func TestReadErrorsDoNotRollBackAnAcknowledgedWrite(t *testing.T) {
 	s := newScenario(t)
-	_, write := s.startWrite(allMembers, "x", "X")
+	_, write := s.startWrite(firstEight, "x", "X")
 	write.requireApplied()
-	s.revertFirstMember()
+	s.revertMembers("05")
 	setReadErrors := func(err error) {
 		for slot := range parseSlots("1234").All() {
 			s.getMember(slot).store.SetReadError(err)

@@ -16,7 +16,6 @@ import (
 type vote struct {
 	slot        cluster.Slot
 	runID       cluster.RunID
-	abandoned   wire.Abandonment
 	committed   history.Head
 	certificate wire.Certificate
 	tail        []heldBatch
@@ -27,10 +26,10 @@ type vote struct {
 type heldBatch struct {
 	batch            *history.SealedBatch
 	withoutFragments bool
-	// fragments has one verified fragment, or nil, for each inline blob. It is empty if withoutFragments is set.
-	fragments [][]byte
+	// fragments and extraFragments each have one verified fragment, or nil, for each inline blob, unless withoutFragments is set.
+	fragments, extraFragments [][]byte
 	// rebuilt caches the result of rebuildFragments, in the batch of the first holder.
-	rebuilt []erasure.Fragments
+	rebuilt []erasure.WideFragments
 }
 
 // parseHeldBatch shares the batch of an earlier vote, because parsing a large one for each member would outlast the timeout.
@@ -47,7 +46,7 @@ func parseHeldBatch(encoded []byte, earlierVotes []*vote) (*history.SealedBatch,
 
 func parseVote(slot cluster.Slot, reply *wire.PrepareReply, earlierVotes []*vote) (*vote, error) {
 	v := &vote{
-		slot: slot, runID: reply.RunID, abandoned: reply.Abandoned,
+		slot: slot, runID: reply.RunID,
 		committed: reply.Committed, certificate: reply.Certificate, hasUnreadable: reply.HasUnreadable,
 	}
 	parent := reply.Committed
@@ -60,15 +59,20 @@ func parseVote(slot cluster.Slot, reply *wire.PrepareReply, earlierVotes []*vote
 		if payload.WithoutFragments {
 			expectedCount = 0
 		}
-		if batch.GetParent() != parent || len(payload.Fragments) != expectedCount {
+		if batch.GetParent() != parent || len(payload.Fragments) != expectedCount || len(payload.ExtraFragments) != expectedCount {
 			return nil, fmt.Errorf("tentative version %d does not match its parent or its fragments", batch.Version)
 		}
 		for i, fragment := range payload.Fragments {
 			if !erasure.Verify(batch.InlineBlobs[i].ID, 0, slot, fragment) {
 				payload.Fragments[i] = nil
 			}
+			if !erasure.Verify(batch.InlineBlobs[i].ID, 0, erasure.GetExtraSlot(slot), payload.ExtraFragments[i]) {
+				payload.ExtraFragments[i] = nil
+			}
 		}
-		v.tail = append(v.tail, heldBatch{batch: batch, withoutFragments: payload.WithoutFragments, fragments: payload.Fragments})
+		v.tail = append(v.tail, heldBatch{
+			batch: batch, withoutFragments: payload.WithoutFragments, fragments: payload.Fragments, extraFragments: payload.ExtraFragments,
+		})
 		parent = batch.GetHead()
 	}
 	return v, nil
@@ -115,8 +119,9 @@ func (v *vote) getCoveredVersion() uint64 {
 }
 
 func (v *vote) hasDamagedFragment() bool {
+	isAbsent := func(fragment []byte) bool { return fragment == nil }
 	return slices.ContainsFunc(v.tail, func(held heldBatch) bool {
-		return slices.ContainsFunc(held.fragments, func(fragment []byte) bool { return fragment == nil })
+		return slices.ContainsFunc(held.fragments, isAbsent) || (held.batch.IsWide && slices.ContainsFunc(held.extraFragments, isAbsent))
 	})
 }
 
@@ -133,14 +138,13 @@ type recoveryPlan struct {
 type keptBatch struct {
 	batch *history.SealedBatch
 	// fragments is nil for a covered batch that could not be rebuilt.
-	fragments []erasure.Fragments
+	fragments []erasure.WideFragments
 }
 
 // Reasons why votes allow no verdict yet.
 var (
 	errTooFewVotes     = errors.New("too few members have replied")
-	errNoWitness       = errors.New("an undecided batch needs a further vote, because each member that lacks it has restarted")
-	errTooFewFragments = errors.New("an undecided batch has too few readable fragments")
+	errTooFewFragments = errors.New("an undecided batch has too few readable fragments on the members that have voted")
 )
 
 // planRecovery applies the verdict table to votes. joiningCount further members answered "joining".
@@ -173,19 +177,11 @@ func judgeBatches(votes []*vote, joiningCount int) (*recoveryPlan, error) {
 	}
 	plan.covered = plan.base.Version
 	head := plan.base
-	for batch := chooseChild(votes, highest, head); batch != nil; batch = chooseChild(votes, highest, head) {
+	for batch := chooseChild(votes, joiningCount, highest, head); batch != nil; batch = chooseChild(votes, joiningCount, highest, head) {
 		head = batch.GetHead()
 		plan.kept = append(plan.kept, keptBatch{batch: batch, fragments: rebuildFragments(votes, batch)})
 		if slices.ContainsFunc(votes, func(v *vote) bool { return v.findBatch(batch) != nil && batch.Version <= v.getCoveredVersion() }) {
 			plan.covered = batch.Version
-		}
-	}
-	for _, v := range votes {
-		// The decision of any descendant would have decided the child too.
-		for _, held := range v.getDescendants(head) {
-			if mayHaveTakenFastPath(votes, joiningCount, held.batch) {
-				return nil, errNoWitness
-			}
 		}
 	}
 	return plan, nil
@@ -227,7 +223,7 @@ func planWithoutDamagedVotes(full *recoveryPlan, votes []*vote, joiningCount int
 }
 
 // chooseChild returns the child of parent that must be kept, or nil.
-func chooseChild(votes []*vote, highest *vote, parent history.Head) *history.SealedBatch {
+func chooseChild(votes []*vote, joiningCount int, highest *vote, parent history.Head) *history.SealedBatch {
 	if tail := highest.getDescendants(parent); len(tail) > 0 && highest.isCertified(tail[0].batch) {
 		absent := findAbsence(votes, tail[0].batch)
 		if highest.certificate.Ballot != tail[0].batch.Ballot {
@@ -238,6 +234,11 @@ func chooseChild(votes []*vote, highest *vote, parent history.Head) *history.Sea
 			return tail[0].batch
 		}
 	}
+	// The decision of any descendant would have decided the child too.
+	latest := findLatestTail(votes, parent)
+	if slices.ContainsFunc(latest, func(held heldBatch) bool { return mayHaveTakenFastPath(votes, joiningCount, held.batch) }) {
+		return latest[0].batch
+	}
 	for _, v := range votes {
 		if tail := v.getDescendants(parent); len(tail) > 0 && countHolders(votes, tail[0].batch) >= cluster.DataCount {
 			return tail[0].batch
@@ -246,17 +247,32 @@ func chooseChild(votes []*vote, highest *vote, parent history.Head) *history.Sea
 	return nil
 }
 
+// findLatestTail returns the descendants of parent whose last batch has the highest ballot, and then the highest version.
+// They include each decided one, because a ballot's chain only grows, and keeps what lower ballots have decided.
+func findLatestTail(votes []*vote, parent history.Head) (latest []heldBatch) {
+	var latestBallot cluster.Ballot
+	for _, v := range votes {
+		tail := v.getDescendants(parent)
+		if len(tail) == 0 {
+			continue
+		}
+		if ballot := tail[len(tail)-1].batch.Ballot; latestBallot.IsBelow(ballot) || (ballot == latestBallot && len(tail) > len(latest)) {
+			latest, latestBallot = tail, ballot
+		}
+	}
+	return latest
+}
+
 // mayHaveTakenFastPath reports whether the coordinator of batch may have acknowledged it without a certificate.
 func mayHaveTakenFastPath(votes []*vote, joiningCount int, batch *history.SealedBatch) bool {
-	isAbandoned := slices.ContainsFunc(votes, func(v *vote) bool {
-		return !v.abandoned.Ballot.IsBelow(batch.Ballot) && v.abandoned.Version < batch.Version
-	})
 	absent := findAbsence(votes, batch)
-	if batch.Witnesses == (cluster.RunIDs{}) {
-		// The rules of earlier releases tolerate one old disk.
-		absent.witnessCount--
+	switch {
+	case batch.NeedsCertificate:
+		return false
+	case !batch.IsWide:
+		return !absent.excludesNarrowFastPath(joiningCount)
 	}
-	return !batch.NeedsCertificate && !isAbandoned && !absent.excludesFastPath(joiningCount)
+	return !absent.excludesFastPath(joiningCount)
 }
 
 func findAbsence(votes []*vote, batch *history.SealedBatch) (absent absence) {
@@ -273,21 +289,21 @@ func countHolders(votes []*vote, batch *history.SealedBatch) int {
 }
 
 // rebuildFragments returns all fragments of the batch's inline blobs, or nil if any blob has fewer than K.
-func rebuildFragments(votes []*vote, batch *history.SealedBatch) []erasure.Fragments {
+func rebuildFragments(votes []*vote, batch *history.SealedBatch) []erasure.WideFragments {
 	first := votes[slices.IndexFunc(votes, func(v *vote) bool { return v.findBatch(batch) != nil })].findBatch(batch)
 	if first.rebuilt != nil {
 		return first.rebuilt
 	}
-	fragments := make([]erasure.Fragments, len(batch.InlineBlobs))
+	fragments := make([]erasure.WideFragments, len(batch.InlineBlobs))
 	for _, v := range votes {
 		if held := v.findBatch(batch); held != nil {
 			for i, fragment := range held.fragments {
-				fragments[i][v.slot] = fragment
+				fragments[i][v.slot], fragments[i][erasure.GetExtraSlot(v.slot)] = fragment, held.extraFragments[i]
 			}
 		}
 	}
 	for i, blob := range batch.InlineBlobs {
-		if erasure.Rebuild(blob.ID, 0, &fragments[i], int(blob.Size)) != nil {
+		if erasure.RebuildWide(blob.ID, &fragments[i], int(blob.Size)) != nil {
 			return nil
 		}
 	}

@@ -24,6 +24,7 @@ import (
 const (
 	allMembers = "0123456789"
 	firstSeven = "0123456"
+	firstEight = "01234567"
 	lastSeven  = "3456789"
 )
 
@@ -237,6 +238,12 @@ func (c *testClient) GetWallTime() time.Time {
 
 func (c *testClient) GetHealth(node cluster.NodeID) wire.Health {
 	return c.health[c.scenario.members[node].membership.Slot]
+}
+
+func (c *testClient) setHealth(slots string, health wire.Health) {
+	for slot := range parseSlots(slots).All() {
+		c.health[slot] = health
+	}
 }
 
 func (c *testClient) GetProgressTime(node cluster.NodeID, _ time.Duration) time.Duration {

@@ -133,15 +133,16 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 	return false
 }
 
-// sendCertificates starts the certified path: at once if a member that the fast path needs
-// is known to be down or slow, and otherwise after a delay that adapts to the round trip.
+// sendCertificates starts the certified path: at once if the fast path is excluded or needs a member
+// that is known to be down or slow, and otherwise after a delay that adapts to the round trip.
 func (c *Coordinator) sendCertificates(t *term, health groupHealth) {
 	if t.certifiable == t.decided.Version {
 		return
 	}
 	undecided := t.getUndecided()
 	oldest, failed := undecided[0], t.getFailed()
-	if (health.slow|failed|t.fenced)&^t.getAcceptors(oldest.batch.Version) == 0 {
+	absent := (health.slow | failed | t.fenced) &^ t.getAcceptors(oldest.batch.Version)
+	if absent.Count() <= fastPathSpareCount && !oldest.batch.NeedsCertificate {
 		delay := min(max((oldest.certifiableAt-oldest.createdAt)/2, minCertifyDelay), maxCertifyDelay)
 		if !c.waitUntil(oldest.certifiableAt + delay) {
 			return

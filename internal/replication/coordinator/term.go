@@ -41,6 +41,8 @@ type term struct {
 	certifiable uint64
 	// fastPathLimit is the last version that is kept from an earlier ballot, or needs no certificate.
 	fastPathLimit uint64
+	// lastNarrowVersion is the last batch that the term sends without extra fragments.
+	lastNarrowVersion uint64
 	// recoveryVersion is that of the first batch created under the ballot.
 	recoveryVersion uint64
 	// conflictVersion is the last batch of the term with a conflict, and settingsVersion the last that may change the settings.
@@ -175,9 +177,13 @@ func (e *chainEntry) makePayload(slot cluster.Slot, omitFragments bool) wire.Bat
 		payload.WithoutFragments = true
 		return payload
 	}
-	payload.Fragments = make([][]byte, len(e.fragments))
+	both := make([][]byte, 2*len(e.fragments))
+	payload.Fragments, payload.ExtraFragments = both[:len(e.fragments)], both[len(e.fragments):]
 	for i := range e.fragments {
-		payload.Fragments[i] = e.fragments[i][slot]
+		payload.Fragments[i], payload.ExtraFragments[i] = e.fragments[i][slot], e.fragments[i][erasure.GetExtraSlot(slot)]
+	}
+	if payload.ExtraFragments[0] == nil {
+		payload.ExtraFragments = nil
 	}
 	return payload
 }
@@ -203,9 +209,16 @@ func (e *chainEntry) getResults() []history.Result {
 
 // encodeInlineBlobs gives the operation's inline blobs new IDs, so that collecting
 // an undone or repeated copy of the operation never touches the copy that is applied.
-func encodeInlineBlobs(fragments []erasure.Fragments, s *Submission, ids *cluster.IDSource) []erasure.Fragments {
+func encodeInlineBlobs(fragments []erasure.WideFragments, s *Submission, ids *cluster.IDSource, isWide bool) []erasure.WideFragments {
 	for i, blob := range s.Operation.AssignInlineBlobs(ids.NewInlineID) {
-		fragments = append(fragments, erasure.Encode(blob.ID, 0, s.Payloads[i]))
+		var encoded erasure.WideFragments
+		if isWide {
+			encoded = erasure.EncodeWide(blob.ID, s.Payloads[i])
+		} else {
+			narrow := erasure.Encode(blob.ID, 0, s.Payloads[i])
+			copy(encoded[:], narrow[:])
+		}
+		fragments = append(fragments, encoded)
 	}
 	return fragments
 }

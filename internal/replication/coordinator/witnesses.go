@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -10,8 +11,15 @@ import (
 // A witness that lacks the batch then proves that its slot has not helped that ballot to decide it. Any other member proves nothing.
 // test/model checks these rules, and journal/old-disks.md has the alternatives.
 
-// maxLostCount members of an allocation may have lost state, known or not.
-const maxLostCount = cluster.MemberCount - cluster.DataCount
+const (
+	// maxLostCount members of an allocation may have lost state, known or not.
+	maxLostCount = cluster.MemberCount - cluster.DataCount
+	// maxOldDiskCount of them may vote although they have.
+	maxOldDiskCount = 2
+	// fastQuorum members decide a wide batch without a certificate. Any W votes then include enough holders to rebuild it.
+	fastQuorum         = erasure.WideHolderCount + toleratedCount + maxOldDiskCount
+	fastPathSpareCount = cluster.MemberCount - fastQuorum
+)
 
 // isWitness counts every run for a batch of an earlier release, which names none and keeps its rules.
 func isWitness(witnesses *cluster.RunIDs, slot cluster.Slot, id cluster.RunID) bool {
@@ -33,9 +41,15 @@ func (a absence) excludesDecision() bool {
 	return a.witnessCount > cluster.MemberCount-cluster.DataCount || a.memberCount > toleratedCount+maxLostCount
 }
 
-// excludesFastPath reports whether the batch cannot have been on all members. joiningCount further ones have lost their state.
+// excludesFastPath reports whether a wide batch cannot have been on fastQuorum members. joiningCount further ones have lost their state.
 func (a absence) excludesFastPath(joiningCount int) bool {
-	return a.witnessCount > 0 || a.memberCount+joiningCount > maxLostCount
+	return a.witnessCount > fastPathSpareCount || a.memberCount > fastPathSpareCount+maxOldDiskCount ||
+		cluster.MemberCount-a.memberCount-joiningCount < erasure.WideHolderCount
+}
+
+// excludesNarrowFastPath is the rule of earlier releases, whose fast path needed all members and tolerated one old disk.
+func (a absence) excludesNarrowFastPath(joiningCount int) bool {
+	return a.memberCount > 1 || a.memberCount+joiningCount > maxLostCount
 }
 
 // runTracker estimates the present run of each member, from the later of a reply and a change of the map.

@@ -47,6 +47,8 @@ type Batch struct {
 	Witnesses cluster.RunIDs
 	// NeedsCertificate means that the fast path does not decide the batch.
 	NeedsCertificate bool
+	// IsWide means that each member gets two fragments of each inline blob. Without it, only earlier releases took the fast path.
+	IsWide bool
 	// Time is the coordinator's estimate of the time, in Unix nanoseconds. No safety rule depends on it.
 	Time int64
 	// Undone names the batches that a recovery rolled back. If it is set, the batch is a rollback record.
@@ -61,6 +63,7 @@ func (b *Batch) codeHeader(c *codec.Codec) {
 	fields.CodeUint(1, &b.Format)
 	fields.CodeField(2, b.Witnesses != cluster.RunIDs{}, func() { b.Witnesses.Code(c) })
 	fields.CodeFlag(3, &b.NeedsCertificate)
+	fields.CodeFlag(4, &b.IsWide)
 	fields.End()
 	codec.Uint(c, &b.Version)
 	b.Parent.Code(c)

@@ -41,6 +41,15 @@ func (r *Replica) makeFragmentKey(blob cluster.UniqueID, stripe uint32) []byte {
 	return MakeFragmentKey(r.allocation, wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot})
 }
 
+// makeExtraAddress returns the address of the second fragment of an inline blob, which a member keeps until its batch is committed.
+func (r *Replica) makeExtraAddress(blob cluster.UniqueID) wire.FragmentAddress {
+	return wire.FragmentAddress{Blob: blob, Slot: erasure.GetExtraSlot(r.header.Slot)}
+}
+
+func (r *Replica) makeExtraKey(blob cluster.UniqueID) []byte {
+	return MakeFragmentKey(r.allocation, r.makeExtraAddress(blob))
+}
+
 // ReadFragment returns a verified fragment, or an error for kv.NeedsReplacement. It needs no replica.
 func ReadFragment(store kv.Store, allocation cluster.AllocationID, address wire.FragmentAddress) ([]byte, error) {
 	fragment, err := store.ReadFragment(MakeFragmentKey(allocation, address))
@@ -194,12 +203,13 @@ func (r *Replica) storeMissingFragment(t *transaction, blob cluster.UniqueID, st
 	if missing.FragmentCount == 0 || stripe >= erasure.CountStripes(missing.Size) {
 		return false
 	}
-	if missing.IsLacking(t.getReader(), r.allocation, wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot}) {
+	address := wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot}
+	if missing.IsLacking(t.getReader(), r.allocation, address) {
 		missing.DamagedStripes = slices.DeleteFunc(missing.DamagedStripes, func(damaged uint32) bool { return damaged == stripe })
 		r.updateMissing(t, missing, missing.FragmentCount-1)
 		t.setKey(r.makeFragmentKey(blob, stripe), fragment)
 	} else {
-		r.storeUnlessIntact(t, blob, stripe, fragment)
+		r.storeUnlessIntact(t, address, fragment)
 	}
 	return true
 }
@@ -231,7 +241,7 @@ func (r *Replica) Stage(request *wire.Stage) wire.Status {
 			}
 			t.setKey(makeBlobKey(kv.SpaceStaged, r.allocation, address.Blob), []byte{1})
 		}
-		r.storeUnlessIntact(t, address.Blob, address.Stripe, request.Fragment)
+		r.storeUnlessIntact(t, address, request.Fragment)
 	}
 	r.writeTransaction(t)
 	return wire.StatusOK

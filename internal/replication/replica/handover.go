@@ -48,11 +48,11 @@ func (r *Replica) listUncommittedBlobs() (blobs []cluster.UniqueID) {
 
 // InstallVotingState replaces the replica's voting state by that of its stopped predecessor, in one write.
 // fragments must have the verified fragment of each of ListVotingBlobs above the committed version,
-// because a commit takes it to be present and records no need for repair.
+// because a commit takes it to be present and records no need for repair. It also has the predecessor's extra fragments.
 //
 // The replica may have committed more than the predecessor. The result is then the predecessor's
 // state after CopyCommitted: only the batches that are above the committed history and extend it remain.
-func (r *Replica) InstallVotingState(state *wire.VotingState, fragments map[cluster.UniqueID][]byte) error {
+func (r *Replica) InstallVotingState(state *wire.VotingState, fragments map[wire.FragmentAddress][]byte) error {
 	committed := r.GetCommitted()
 	if r.header.Installing || committed.Version < state.Committed {
 		return fmt.Errorf("allocation %v: history is not yet copied up to version %d", r.allocation, state.Committed)
@@ -62,6 +62,10 @@ func (r *Replica) InstallVotingState(state *wire.VotingState, fragments map[clus
 		batch, err := history.ParseBatch(payload.Encoded)
 		if err != nil {
 			return fmt.Errorf("allocation %v: tentative batch: %w", r.allocation, err)
+		}
+		lacksExtra := func(blob history.Blob) bool { return fragments[r.makeExtraAddress(blob.ID)] == nil }
+		if batch.IsWide && batch.Version > committed.Version && !payload.WithoutFragments && slices.ContainsFunc(batch.InlineBlobs, lacksExtra) {
+			return fmt.Errorf("allocation %v: the slot's member lacks an extra fragment of tentative version %d", r.allocation, batch.Version)
 		}
 		batches[i] = batch
 	}
@@ -90,15 +94,17 @@ func (r *Replica) InstallVotingState(state *wire.VotingState, fragments map[clus
 }
 
 // replaceUncommittedFragments stores the fragments that the tail and the undone batches need, and deletes the rest of previousBlobs.
-func (r *Replica) replaceUncommittedFragments(t *transaction, previousBlobs []cluster.UniqueID, fragments map[cluster.UniqueID][]byte) {
+func (r *Replica) replaceUncommittedFragments(t *transaction, previousBlobs []cluster.UniqueID, fragments map[wire.FragmentAddress][]byte) {
 	isNeeded := map[cluster.UniqueID]bool{}
 	for _, blob := range r.listUncommittedBlobs() {
 		isNeeded[blob] = true
-		t.setKey(r.makeFragmentKey(blob, 0), fragments[blob])
+		t.setKey(r.makeFragmentKey(blob, 0), fragments[wire.FragmentAddress{Blob: blob, Slot: r.header.Slot}])
+		t.setKey(r.makeExtraKey(blob), fragments[r.makeExtraAddress(blob)])
 	}
 	for _, blob := range previousBlobs {
 		if !isNeeded[blob] {
 			t.deleteKey(r.makeFragmentKey(blob, 0))
+			t.deleteKey(r.makeExtraKey(blob))
 		}
 	}
 }

@@ -12,10 +12,9 @@ import (
 // A fragment's checksum needs no secret. So a member never replaces an intact fragment, and gives its blob to no other file.
 
 // storeUnlessIntact stores fragment if the member's is absent, damaged or unreadable.
-func (r *Replica) storeUnlessIntact(t *transaction, blob cluster.UniqueID, stripe uint32, fragment []byte) {
-	address := wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot}
+func (r *Replica) storeUnlessIntact(t *transaction, address wire.FragmentAddress, fragment []byte) {
 	if _, err := ReadFragment(r.store, r.allocation, address); kv.NeedsReplacement(err) {
-		t.setKey(r.makeFragmentKey(blob, stripe), fragment)
+		t.setKey(MakeFragmentKey(r.allocation, address), fragment)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -242,8 +243,8 @@ func (r *Replica) FinishStateTransfer() error {
 		return isNamed[blob]
 	})
 	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
-		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
-		return !isNamed[blob] && !isRetained[blob]
+		_, address := ParseFragmentKey(key)
+		return (!isNamed[address.Blob] || erasure.IsExtraSlot(address.Slot)) && !isRetained[address.Blob]
 	})
 	damagedStripes := map[cluster.UniqueID][]uint32{}
 	for missing := range ScanMissingBlobs(r.store, r.allocation, cluster.UniqueID{}) {

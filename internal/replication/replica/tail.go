@@ -137,6 +137,12 @@ func (r *Replica) commitEntry(t *transaction, entry *tailEntry) {
 	added := slices.DeleteFunc(t.mutations[start:], func(m kv.Mutation) bool { return bytes.Equal(m.Key, recordKey) })
 	t.mutations = t.mutations[:start+len(added)]
 	r.header.State = entry.effects.State
+	if !entry.withoutFragments {
+		// A recovery needs no fragments below a committed version, and a crash loses these deletions together with that version.
+		for _, blob := range entry.batch.InlineBlobs {
+			t.deleteKey(r.makeExtraKey(blob.ID))
+		}
+	}
 	r.trackNamedBlobs(t, entry)
 	r.trackSupersededBlobs(t, added)
 	for _, blob := range entry.effects.Released {
@@ -160,6 +166,7 @@ func (r *Replica) collectUndone(t *transaction, committed history.Head) {
 		conflicting[u.Head.Hash] = true
 		for _, blob := range u.Blobs {
 			t.deleteKey(r.makeFragmentKey(blob, 0))
+			t.deleteKey(r.makeExtraKey(blob))
 		}
 		return true
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -30,15 +31,16 @@ func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
 			return reply
 		}
 	}
-	reply.Committed, reply.Certificate, reply.Abandoned = r.GetCommitted(), r.header.Certificate, r.replies.abandonment
+	reply.Committed, reply.Certificate = r.GetCommitted(), r.header.Certificate
 	for _, entry := range r.tail {
 		payload := wire.BatchPayload{Encoded: entry.batch.Encoded, WithoutFragments: entry.withoutFragments}
 		if !entry.withoutFragments {
 			for _, blob := range entry.batch.InlineBlobs {
 				// A damaged fragment stays nil: it neither counts for a rebuild nor covers the batch.
 				fragment, err := ReadFragment(r.store, r.allocation, wire.FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
-				reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err)
-				payload.Fragments = append(payload.Fragments, fragment)
+				extra, extraError := ReadFragment(r.store, r.allocation, r.makeExtraAddress(blob.ID))
+				reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err) || kv.MayBeIntact(extraError)
+				payload.Fragments, payload.ExtraFragments = append(payload.Fragments, fragment), append(payload.ExtraFragments, extra)
 			}
 		}
 		reply.Tail = append(reply.Tail, payload)
@@ -70,7 +72,7 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 		reply.Outcomes = make([]history.Outcome, len(batches))
 		reply.Status = r.tryExtendTail(t, r.isSubjectToBudget(request, batches), func() {
 			for i, batch := range batches {
-				reply.Outcomes[i] = r.storeBatch(t, batch, request.Batches[i].Fragments)
+				reply.Outcomes[i] = r.storeBatch(t, batch, &request.Batches[i])
 			}
 		})
 		if reply.Status != wire.StatusOK || r.isTruncated {
@@ -115,10 +117,16 @@ func (r *Replica) parseAccept(request *wire.Accept) ([]*history.SealedBatch, boo
 
 func (r *Replica) areFragmentsValid(batch *history.SealedBatch, payload *wire.BatchPayload, certified uint64) bool {
 	if payload.WithoutFragments {
-		return len(payload.Fragments) == 0 && batch.Version <= certified
+		return len(payload.Fragments)+len(payload.ExtraFragments) == 0 && batch.Version <= certified
 	}
-	return slices.EqualFunc(batch.InlineBlobs, payload.Fragments, func(blob history.Blob, fragment []byte) bool {
-		return len(fragment) == erasure.GetFragmentSize(int(blob.Size)) && erasure.Verify(blob.ID, 0, r.header.Slot, fragment)
+	isNarrow := !batch.IsWide && len(payload.ExtraFragments) == 0
+	return verifyFragments(batch, r.header.Slot, payload.Fragments) &&
+		(isNarrow || verifyFragments(batch, erasure.GetExtraSlot(r.header.Slot), payload.ExtraFragments))
+}
+
+func verifyFragments(batch *history.SealedBatch, slot cluster.Slot, fragments [][]byte) bool {
+	return slices.EqualFunc(batch.InlineBlobs, fragments, func(blob history.Blob, fragment []byte) bool {
+		return len(fragment) == erasure.GetFragmentSize(int(blob.Size)) && erasure.Verify(blob.ID, 0, slot, fragment)
 	})
 }
 
@@ -165,24 +173,27 @@ func (r *Replica) isForbidden(request *wire.Accept, batch *history.SealedBatch) 
 }
 
 // storeBatch stores a batch that checkAccept allowed, and its fragments even if the batch is already present.
-func (r *Replica) storeBatch(t *transaction, batch *history.SealedBatch, fragments [][]byte) history.Outcome {
+func (r *Replica) storeBatch(t *transaction, batch *history.SealedBatch, payload *wire.BatchPayload) history.Outcome {
 	if batch.Version <= r.GetCommitted().Version {
-		for i, fragment := range fragments {
+		for i, fragment := range payload.Fragments {
 			r.storeMissingFragment(t, batch.InlineBlobs[i].ID, 0, fragment)
 		}
 		record, _ := history.LoadRecord(r.store, r.allocation, batch.Version)
 		return record.Outcome
 	}
 	entry := r.mergeBatch(t, batch)
-	isRepeated := !entry.withoutFragments
-	for i, fragment := range fragments {
-		if blob := batch.InlineBlobs[i].ID; isRepeated {
-			r.storeUnlessIntact(t, blob, 0, fragment)
-		} else {
-			t.setKey(r.makeFragmentKey(blob, 0), fragment)
+	storeFragments := func(slot cluster.Slot, fragments [][]byte) {
+		for i, fragment := range fragments {
+			if address := (wire.FragmentAddress{Blob: batch.InlineBlobs[i].ID, Slot: slot}); entry.withoutFragments {
+				t.setKey(MakeFragmentKey(r.allocation, address), fragment)
+			} else {
+				r.storeUnlessIntact(t, address, fragment)
+			}
 		}
-		entry.withoutFragments = false
 	}
+	storeFragments(r.header.Slot, payload.Fragments)
+	storeFragments(erasure.GetExtraSlot(r.header.Slot), payload.ExtraFragments)
+	entry.withoutFragments = entry.withoutFragments && len(payload.Fragments) == 0
 	return entry.effects.Outcome
 }
 

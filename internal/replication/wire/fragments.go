@@ -9,7 +9,8 @@ import (
 type FragmentAddress struct {
 	Blob   cluster.UniqueID
 	Stripe uint32
-	Slot   cluster.Slot
+	// Slot is that of a member, or its erasure.GetExtraSlot.
+	Slot cluster.Slot
 }
 
 // Code implements codec.Value.

@@ -31,8 +31,12 @@ func EstimateBatchBytes(batch *history.SealedBatch) (byteCount int) {
 		byteCount += batch.Operations[i].GetEncodedSize()
 	}
 	byteCount = max(byteCount, len(batch.Encoded)) + len(batch.Undone)*cluster.UniqueKeyLength
+	fragmentCount := len(erasure.Fragments{})
+	if batch.IsWide {
+		fragmentCount = len(erasure.WideFragments{})
+	}
 	for _, blob := range batch.InlineBlobs {
-		byteCount += erasure.GetFragmentSize(int(blob.Size)) * cluster.MemberCount
+		byteCount += erasure.GetFragmentSize(int(blob.Size)) * fragmentCount
 	}
 	return byteCount
 }

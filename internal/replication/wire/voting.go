@@ -34,6 +34,8 @@ type BatchPayload struct {
 	// Fragments has one element for each inline blob, unless WithoutFragments is set.
 	// In a PrepareReply, a damaged fragment is nil.
 	Fragments [][]byte
+	// ExtraFragments has the second fragment of each of those blobs. An Accept may omit all of them if the batch is not wide.
+	ExtraFragments [][]byte
 }
 
 // Code implements codec.Value.
@@ -41,6 +43,7 @@ func (p *BatchPayload) Code(c *codec.Codec) {
 	c.Bytes(&p.Encoded)
 	c.Bool(&p.WithoutFragments)
 	codec.LimitedSlice(c, &p.Fragments, uint64(len(p.Encoded))/minInlineBlobBytes, codeBytes)
+	codec.LimitedSlice(c, &p.ExtraFragments, uint64(len(p.Encoded))/minInlineBlobBytes, codeBytes)
 }
 
 // Prepare fences lower ballots and asks for the member's state.
@@ -91,8 +94,6 @@ type PrepareReply struct {
 	Tail        []BatchPayload
 	// HasUnreadable means that a nil fragment in Tail may be intact: its read has failed.
 	HasUnreadable bool
-	// Abandoned is the one of the highest ballot that the member has received in this run.
-	Abandoned Abandonment
 }
 
 // Code implements codec.Value.
@@ -109,7 +110,6 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	r.Certificate.Code(c)
 	codec.Slice(c, &r.Tail, (*BatchPayload).Code)
 	c.Bool(&r.HasUnreadable)
-	r.Abandoned.Code(c)
 }
 
 // Accept appends consecutive batches. The first one names the parent.

@@ -144,7 +144,8 @@ func (a *attempt) isProvenUnacknowledged(version uint64) bool {
 		uncertifiedCount += countTrue(a.states[slot].certified < version)
 	}
 	isCertifiable := cluster.MemberCount-uncertifiedCount+1 >= cluster.WriteQuorum
-	return a.witnesses.Count() >= cluster.DataCount && lackingCount > 1 && !isCertifiable
+	allowsFastPath := cluster.MemberCount-lackingCount+1 >= fastQuorum
+	return a.witnesses.Count() >= cluster.DataCount && !allowsFastPath && !isCertifiable
 }
 
 // checkNewBatch requires that no operation of a batch, which p has just created, can silently replace an overlapping write.

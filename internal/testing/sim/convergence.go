@@ -92,7 +92,11 @@ func (g *placementGroup) compareFragments(model *allocationModel) error {
 	}
 	for slot := range cluster.AllSlots.All() {
 		for key := range kv.ScanPrefix(g.getMember(slot).disk, kv.MakeKey(kv.SpaceFragment, model.id, 0)) {
-			if _, address := replica.ParseFragmentKey(key); !isLive[address.Blob] {
+			_, address := replica.ParseFragmentKey(key)
+			if erasure.IsExtraSlot(address.Slot) {
+				return fmt.Errorf("slot %d has an extra fragment of blob %v, and no tentative batch", slot, address.Blob)
+			}
+			if !isLive[address.Blob] {
 				return fmt.Errorf("slot %d has a fragment of blob %v, which nothing names", slot, address.Blob)
 			}
 		}

@@ -90,36 +90,12 @@ func (g *placementGroup) checkWriteWithSevenMembers() {
 	}()
 	c, deadline := g.newClient(g.models[0]), g.clock.GetElapsed()+availabilityTimeout
 	for err := g.runWrite(c, availabilityTimeout); err != nil; err = g.runWrite(c, availabilityTimeout) {
-		if errors.Is(err, wire.ErrUnavailable) && g.mayHaveLostFastPathBatch(g.models[0], cluster.AllSlots&^absent) {
-			return
-		}
 		if g.clock.GetElapsed() > deadline {
 			g.failf("liveness: no write succeeds with slots %010b absent: %v", absent, err)
 		}
 		g.clock.Advance(100 * time.Millisecond)
 	}
 	g.mark(markWriteWithSevenMembers)
-}
-
-// mayHaveLostFastPathBatch reports whether the members in present have a batch that they can neither rebuild nor
-// rule out: all ten may have accepted it, if each of those without it has restarted on an old disk.
-func (g *placementGroup) mayHaveLostFastPathBatch(model *allocationModel, present cluster.SlotSet) bool {
-	for _, batch := range model.batches {
-		lackingCount, isAmbiguous := 0, !batch.NeedsCertificate
-		for slot := range present.All() {
-			m := g.getMember(slot)
-			record, isFound := history.LoadRecord(m.disk.Store, model.id, batch.Version)
-			isLacking := !isFound || record.GetHash() != batch.Hash
-			lackingCount += countTrue(isLacking)
-			if m.disk.getHeader(model).State.Head.Version >= batch.Version || (isLacking && batch.Witnesses.Has(slot, m.process.runID)) {
-				isAmbiguous = false
-			}
-		}
-		if isAmbiguous && lackingCount <= toleratedLossCount && present.Count()-lackingCount < cluster.DataCount {
-			return true
-		}
-	}
-	return false
 }
 
 // checkReads reads every path. Only a file that has lost too many fragments may be unavailable.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -170,8 +171,8 @@ func (m *allocationModel) checkCopiedFragments(predecessor *machine, successor *
 	}
 	for key := range kv.ScanPrefix(predecessor.disk, kv.MakeKey(kv.SpaceFragment, m.id, 0)) {
 		_, address := replica.ParseFragmentKey(key)
-		isNeeded := isAtSameVersion || m.isLive(address.Blob)
-		if address.Slot != m.group.slots[predecessor] || !isNeeded || !predecessor.disk.hasFragment(m.id, address) {
+		isNeeded := isAtSameVersion || (m.isLive(address.Blob) && !erasure.IsExtraSlot(address.Slot))
+		if address.Slot%cluster.MemberCount != m.group.slots[predecessor] || !isNeeded || !predecessor.disk.hasFragment(m.id, address) {
 			continue
 		}
 		if _, err := replica.ReadFragment(successor, m.id, address); err != nil {

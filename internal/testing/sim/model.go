@@ -209,6 +209,9 @@ func (m *allocationModel) checkNamedBlob(named history.Blob, batch *history.Seal
 // observeFragmentWrite checks that no member deletes an intact fragment that is, or will be, needed.
 func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	allocation, address := replica.ParseFragmentKey(mutation.Key)
+	if erasure.IsExtraSlot(address.Slot) {
+		return
+	}
 	p, model := d.process, s.getModel(allocation)
 	stripe, cached := model.getStripe(address.Blob, address.Stripe), p.GetGroup(allocation.Group)
 	if mutation.Value != nil {

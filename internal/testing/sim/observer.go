@@ -11,6 +11,9 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
+// fastQuorum members decide a batch without a certificate.
+const fastQuorum = 8
+
 // ballotProgress holds the chain of one ballot, and the versions for which each member has sent a positive reply.
 type ballotProgress struct {
 	model               *allocationModel
@@ -173,7 +176,7 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 	}
 }
 
-// recordVote decides what all N members have accepted, or W have certified.
+// recordVote decides what fastQuorum members have accepted, or W have certified.
 func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 	s := b.model.sim
 	slot, _ := b.model.group.epochs[b.ballot.Epoch].FindSlot(voter.machine.id)
@@ -185,10 +188,11 @@ func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 		return
 	}
 	b.accepted[slot], b.certified[slot] = max(b.accepted[slot], vote.accepted), max(b.certified[slot], vote.certified)
-	certified := b.certified
+	held, certified := b.accepted, b.certified
+	slices.Sort(held[:])
 	slices.Sort(certified[:])
 	version := certified[cluster.MemberCount-cluster.WriteQuorum]
-	for accepted := slices.Min(b.accepted[:]); accepted > version; accepted-- {
+	for accepted := held[cluster.MemberCount-fastQuorum]; accepted > version; accepted-- {
 		if batch := b.model.batches[b.model.findAncestor(b.head, accepted).Hash]; batch.Ballot == b.ballot && !batch.NeedsCertificate {
 			version = accepted
 		}

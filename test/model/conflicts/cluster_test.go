@@ -10,7 +10,7 @@ const (
 	memberCount = 10
 	readQuorum  = 6
 	writeQuorum = 7
-	allSlots    = 1<<memberCount - 1
+	fastQuorum  = 8
 )
 
 // variant switches one part of the rule off.
@@ -53,7 +53,7 @@ type term struct {
 // findDecidable returns the highest version that the term's replies decide, together with those of furtherSlots.
 func (t *term) findDecidable(furtherSlots uint) int {
 	for version := len(t.history); version > 0; version-- {
-		if t.acceptors[version]|furtherSlots == allSlots || bits.OnesCount(t.certifiers[version]|furtherSlots) >= writeQuorum {
+		if bits.OnesCount(t.acceptors[version]|furtherSlots) >= fastQuorum || bits.OnesCount(t.certifiers[version]|furtherSlots) >= writeQuorum {
 			return version
 		}
 	}

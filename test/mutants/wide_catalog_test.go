@@ -1,0 +1,31 @@
+//go:build !race
+
+package mutants
+
+const extraFragmentsTest = "TestExtraFragmentsDoNotOutliveTheCommit"
+
+var _ = registerMutants([]mutant{
+	{"longest-tail-wins", "TestDecidedBatchOutranksLongerTailOfLowerBallot", []edit{
+		{recoveryFile, "latestBallot.IsBelow(ballot) || (ballot == latestBallot &&", "latestBallot.Epoch == 0 || ("},
+	}},
+	{"two-witnesses-refute", "TestFastPathNeedsEightMembers", []edit{
+		{witnessesFile, "a.witnessCount > fastPathSpareCount", "a.witnessCount >= fastPathSpareCount"},
+	}},
+	{"waits-beside-four-joining", "TestSixRepliesDecideIfAllOthersAreJoining", []edit{
+		{witnessesFile, "-joiningCount < erasure", " < erasure"},
+	}},
+	{"narrow-batch-counts-as-wide", "TestNarrowTailKeepsTheRulesOfItsRelease", []edit{{recoveryFile, "case !batch.IsWide:", "case false:"}}},
+	{"fast-path-behind-narrow", "TestFastPathDoesNotDecideAnUncertifiedNarrowParent", []edit{
+		{chainFile, " || t.lastNarrowVersion > t.certifiable", ""},
+	}},
+	{"kept-narrow-stays-narrow", "TestKeptNarrowBatchGetsExtraFragments", []edit{
+		{voteFile, "storeFragments(r.header.Slot,", "if !batch.IsWide { payload.ExtraFragments = nil }; storeFragments(r.header.Slot,"},
+	}},
+	{"wide-batch-without-extras", "TestMemberRefusesWideBatchWithoutValidExtraFragmentsOrSpace", []edit{{voteFile, "!batch.IsWide && ", ""}}},
+	{"extra-outlives-commit", extraFragmentsTest, []edit{{tailFile, "t.deleteKey(r.makeExtraKey(blob.ID))", "_ = blob"}}},
+	{"extra-outlives-state-transfer", extraFragmentsTest, []edit{
+		{"replication/replica/state_transfer.go", "erasure.IsExtraSlot(address.Slot)", "erasure.IsExtraSlot(0)"},
+	}},
+	{"handover-omits-extras", simulatorTest, []edit{{installFile, "fragments[r.makeExtraAddress(blob)]", "nil"}}},
+	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{{baseRuleFile, "accepted[fastPathSpareCount+", "accepted[1+"}}},
+})
