@@ -62,7 +62,7 @@ Random schedules rarely revert both members between a decision and its commit: 2
 - A recovery can wait although 7 members answer. That needs an unacknowledged small save with 3 to 5 holders, created while all members were healthy, a restart of every reachable member without it, and no word from its coordinator.
   Tolerating only two old disks on the fast path would limit this to 5 holders among 7. But three old disks beside two silent members would then undo a write that still has seven fragments, and a wait can be ended while a rollback cannot.
   The wait is not rare after a kill of all nodes under load. At first it also applied to the tails of earlier releases, and seven nodes then took no write on any of the three fixtures of killed releases. Those tails now keep their rules.
-  Wide batches would remove the fast path, and with it this wait.
+  [Wide batches](wide-batches.md) have since removed this wait.
 
 ## Superseded processes
 
