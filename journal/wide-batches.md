@@ -31,3 +31,28 @@ a recovery must send extra fragments for a narrow batch that it keeps (`r12`), a
 
 The bound of a base version moves from the second-lowest to the fourth-lowest accepted version. So between two coordinators, a batch counts as possibly acknowledged from the seventh reply instead of the ninth, and is acknowledged at the eighth instead of the tenth.
 
+A longer search found one blocked recovery in 669,000 schedules (`r14`): a higher ballot had replaced the only certificates of a narrow batch. Each batch therefore records the certified version at its creation.
+
+**A cost in safety beyond the fault model.** An independent test killed all nodes and restored four undetected old disks. One of 81,758 acknowledged writes was rolled back, against none of 66,942 before.
+A write on 8 or 9 members used to get a certificate, and now has none, so five members without it undo it. Waiting for more votes does not help: the case occurs with all ten answering.
+Keeping every batch with 3 holders that no witnesses refute passes that case, but after a power cut it completes writes below six holders, which the design rolls back. That choice is open.
+
+## Measurements
+
+`scripts/bench-ostraka.sh`, through S3, with 10 nodes on one disk of an idle 32-core VM, fsync and internal TLS on, and no network delay. Each range covers three alternating runs of 2 s. No answer was wrong.
+The last column is from another VM, where the last two rows had 6,390 to 8,360 and 970 to 1,120 before the change.
+
+| Workload | Before | Chosen | Every batch wide |
+|---|---|---|---|
+| 4 KiB, healthy: p50; p99 in ms | 2.7-2.8; 5.3-6.0 | 2.5-2.7; 4.5-4.7 | 2.3-2.5; 3.8-4.0 |
+| One node paused | 3.4-3.8; 5.2-6.0 | 2.3-2.5; 4.2-4.6 | 2.2-2.7; 3.6-4.2 |
+| One node killed | 3.7-4.1; 6.4-7.1 | 2.4-2.6; 4.8-6.7 | 2.6-3.0; 4.5-5.5 |
+| Three nodes killed | 3.9-4.4; 7.3-9.6 | 3.9-4.2; 7.3-9.5 | 3.9-4.7; 7.0-8.6 |
+| 64 KiB, healthy: p50 | 3.7-4.1 | 3.7-3.9 | 3.7-3.8 |
+| 256 KiB, healthy: p50 | 7.5-12.3 | 8.0-8.7 | 7.8-8.6 |
+| 500 writers of one allocation, 4 KiB: op/s | 23,300-31,100 | 25,000-27,700 | 20,800-30,100 |
+| The same, 64 KiB | 5,860-9,050 | 6,180-7,370 | 3,210-3,740 |
+| 256 KiB, 100 allocations: op/s | 2,220-2,950 | 2,520-2,770 | 520-580 |
+
+The median throughput of a saturated allocation falls by 11% at 4 KiB and by 17% at 64 KiB. Its batches are narrow, and no longer have a fast path.
+Extra fragments occupy the log until compaction: 250 MiB of 64 KiB files took 882 MiB at once and 466 MiB after 40 s, where the fragments alone are 417 MiB.

@@ -20,6 +20,7 @@ type batch struct {
 	ballot           ballot
 	witnesses        [N]runID
 	needsCertificate bool
+	covered          batchSet
 }
 
 type member struct {
@@ -403,6 +404,9 @@ func (c *cluster) appendBatch(co *coordinator, msg *message, kind batchKind, pat
 	b := batch{kind: kind, epoch: co.ballot.getEpoch(), blob: index, ballot: co.ballot, witnesses: co.witnesses}
 	isBehindNarrow := c.narrow&co.chain&^co.plan.kept&^c.getCertifiable(co) != 0 && !c.hasDefect(fastPathBehindNarrow)
 	b.needsCertificate = co.isNextNarrow || isBehindNarrow
+	if !c.isEarlierRelease(co.ballot) && !c.hasDefect(batchOmitsCovered) {
+		b.covered = c.getCertifiable(co)
+	}
 	if co.isNextNarrow && kind == inlineWrite {
 		c.narrow |= 1 << index
 	}

@@ -30,6 +30,7 @@ const (
 	twoWitnessesRefute
 	waitsBesideFourJoining
 	omitsExtras
+	batchOmitsCovered
 	fastPathBehindNarrow
 	keptNarrowStaysNarrow
 	beginsWithNarrowTail // no defect of the rules: the first coordinator is of an earlier release
@@ -193,6 +194,9 @@ func (c *cluster) planWithWitnesses(replies []replica, joiningCount int) recover
 			base = reply.committed
 		}
 		candidates |= reply.history
+		for rest := reply.history; rest != 0; rest &= rest - 1 {
+			covered |= c.batches[rest.getFirst()].covered
+		}
 		covered |= reply.getCovered() | c.chains[(reply.getMissing(c.inline, 0, 0)|reply.history&reply.repaired|genesis).getHead()]
 	}
 	isCertified := func(index int) bool {

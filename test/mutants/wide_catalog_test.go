@@ -22,6 +22,9 @@ var _ = registerMutants([]mutant{
 		{voteFile, "storeFragments(r.header.Slot,", "if !batch.IsWide { payload.ExtraFragments = nil }; storeFragments(r.header.Slot,"},
 	}},
 	{"wide-batch-without-extras", "TestMemberRefusesWideBatchWithoutValidExtraFragmentsOrSpace", []edit{{voteFile, "!batch.IsWide && ", ""}}},
+	{"batch-omits-covered", "TestBatchCoversItsNarrowParentAfterTheCertificateIsReplaced", []edit{
+		{chainFile, "batch.CoveredVersion = t.certifiable", ""},
+	}},
 	{"extra-outlives-commit", extraFragmentsTest, []edit{{tailFile, "t.deleteKey(r.makeExtraKey(blob.ID))", "_ = blob"}}},
 	{"extra-outlives-state-transfer", extraFragmentsTest, []edit{
 		{"replication/replica/state_transfer.go", "erasure.IsExtraSlot(address.Slot)", "erasure.IsExtraSlot(0)"},

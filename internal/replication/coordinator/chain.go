@@ -148,6 +148,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	}
 	// A decision includes the ancestors, which a recovery must rebuild unless a certificate covers them.
 	batch.NeedsCertificate = !batch.IsWide || t.lastNarrowVersion > t.certifiable
+	batch.CoveredVersion = t.certifiable
 	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock)
 	fragments := make([]erasure.WideFragments, 0, len(writes))
 	for i, s := range writes {

@@ -111,6 +111,7 @@ func (v *vote) isCertified(batch *history.SealedBatch) bool {
 func (v *vote) getCoveredVersion() uint64 {
 	version := v.certificate.Version
 	for _, held := range v.tail {
+		version = max(version, held.batch.CoveredVersion)
 		if held.withoutFragments {
 			version = max(version, held.batch.Version)
 		}

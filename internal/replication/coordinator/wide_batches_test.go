@@ -139,6 +139,24 @@ func TestFastPathDoesNotDecideAnUncertifiedNarrowParent(t *testing.T) {
 	child.requireApplied()
 }
 
+func TestBatchCoversItsNarrowParentAfterTheCertificateIsReplaced(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "base", "B")
+	client.deliver(wire.KindCommit, allMembers)
+	client.put("x", narrowContent)
+	client.deliver(wire.KindAccept, "0123456")
+	client.put("y", "Y")
+	client.deliver(wire.KindAccept, "456")
+	higher := &wire.Certify{Ballot: client.highestBallot, Head: s.getMember(0).replica.GetCommitted()}
+	higher.Ballot.Counter++
+	for slot := range parseSlots("456").All() {
+		require.Equal(t, wire.StatusOK, s.getMember(slot).replica.Certify(higher).Status)
+		s.getMember(slot).store.Sync()
+	}
+	s.crashMembers(allMembers)
+	s.completeWrite(lastSeven)
+}
+
 func TestNarrowTailKeepsTheRulesOfItsRelease(t *testing.T) {
 	for holderCount, expected := range []string{"", "", "", "", "", "", "X", "X"} {
 		s := newScenario(t)

@@ -49,6 +49,8 @@ type Batch struct {
 	NeedsCertificate bool
 	// IsWide means that each member gets two fragments of each inline blob. Without it, only earlier releases took the fast path.
 	IsWide bool
+	// CoveredVersion is that of the certificate at the batch's creation, which a higher ballot may replace on the holders.
+	CoveredVersion uint64
 	// Time is the coordinator's estimate of the time, in Unix nanoseconds. No safety rule depends on it.
 	Time int64
 	// Undone names the batches that a recovery rolled back. If it is set, the batch is a rollback record.
@@ -64,6 +66,7 @@ func (b *Batch) codeHeader(c *codec.Codec) {
 	fields.CodeField(2, b.Witnesses != cluster.RunIDs{}, func() { b.Witnesses.Code(c) })
 	fields.CodeFlag(3, &b.NeedsCertificate)
 	fields.CodeFlag(4, &b.IsWide)
+	fields.CodeUint(5, &b.CoveredVersion)
 	fields.End()
 	codec.Uint(c, &b.Version)
 	b.Parent.Code(c)
