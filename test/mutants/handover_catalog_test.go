@@ -60,7 +60,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"handover-omits-unreadable", simulatorTest, []edit{{replicaCopyFile, "if reply.HasUnreadable {", "if false {"}}},
 	{"handover-hides-a-missing-fragment", "internal/node/handover.TestTentativeBatchIsNotCopiedWithoutItsFragment", []edit{
-		{replicaCopyFile, "return fragments[blob] == nil", "return false"},
+		{replicaCopyFile, "return fragments[wire.FragmentAddress{Blob: blob, Slot: slot}] == nil", "return false"},
 	}},
 	{"handover-stops-a-needed-member", "internal/node/handover.TestMemberDoesNotStopWhileTheWriteQuorumNeedsIt", []edit{
 		{"node/handover/predecessor.go", "a.countReachablePeers(group) < cluster.WriteQuorum", "false"},
