@@ -18,7 +18,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 
 | Entry | Decision | Status |
 |---|---|---|
-| [commit-rule](commit-rule.md) | Decide on all ten accepts, or on seven certificates | Current |
+| [commit-rule](commit-rule.md) | Decide on all ten accepts, or on seven certificates | Superseded in part by [wide-batches.md](wide-batches.md), for the decision on all ten accepts |
 | [history-layout](history-layout.md) | The keys and limits of the replicated state | Current |
 | [conflicts](conflicts.md) | Base versions and batch times come from the members' replies | Superseded in part by [conflict-rule.md](conflict-rule.md), for base versions |
 | [durability-at-commit](durability-at-commit.md) | Confirm seven holders of each stripe before each attempt | Current |
@@ -32,6 +32,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [pruning](pruning.md) | A prune needs a deletion, or 8 fragments of the successor | Current |
 | [snapshots](snapshots.md) | A snapshot is a pin that prunes respect, and its deletion waits for the retention | Current |
 | [data-allocations](data-allocations.md) | A large allocation stores content in other groups | Current |
+| [wide-batches](wide-batches.md) | Each member gets two fragments of a small file, so eight accepts decide | Current |
 
 ## Engine and transport
 
@@ -129,6 +130,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-mount](independent-test-mount.md) | An attempt to make the mount lose or mix a save | Current |
 | [independent-test-pruning](independent-test-pruning.md) | An attempt to break pruning and bounded blobs | Current |
 | [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
+| [independent-test-placement](independent-test-placement.md) | An attempt to make a recovery of the controllers lose data | Current |
+| [independent-test-snapshots](independent-test-snapshots.md) | An attempt to break snapshots and watches | Current |
 
 ## Measurements
 
