@@ -92,8 +92,16 @@ func TestLifeCycleOfASpreadAllocation(t *testing.T) {
 	s := startSpreadCluster(t, "spread", clustertest.Options{Nodes: 20})
 	groups := s.waitForDataGroups()
 	dataNames := s.listDataNames(groups)
-	for index, writer := range newFrontends(t, s.Cluster, "film") {
-		s.putRemoteFile([]string{"cli", "go", "s3"}[index], writer.put)
+	s.putRemoteFile("cli", newCLIFrontend(s.Cluster, "film").put)
+	// The refused save has stored its blob. The client seals that range after 30 s.
+	options := client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+	batch := s.film.NewBatch()
+	require.NoError(t, batch.Put(t.Context(), "cli", bytes.NewReader(s.files["cli"]), options))
+	_, err := batch.Commit(t.Context())
+	require.Error(t, err)
+
+	for index, writer := range newFrontends(t, s.Cluster, "film")[1:] {
+		s.putRemoteFile([]string{"go", "s3"}[index], writer.put)
 	}
 	s.checkGrants()
 	copyRangeAsPart(t, s.Cluster, "s3", "part", 10, 100_000)
@@ -110,18 +118,10 @@ func TestLifeCycleOfASpreadAllocation(t *testing.T) {
 	require.Equal(t, dataNames, s.listDataNames(groups))
 	require.Regexp(t, `^[^\n]* film\n$`, s.MustRun("allocation", "list"))
 
-	// The refused save has stored its blob. The client seals that range when it closes.
-	connection := s.NewClient()
-	options := client.PutOptions{Condition: client.Condition{IfAbsent: true}}
-	batch := connection.Allocation("film").NewBatch()
-	require.NoError(t, batch.Put(t.Context(), "copy", bytes.NewReader(s.files["go"]), options))
-	_, err := batch.Commit(t.Context())
-	require.Error(t, err)
 	for _, path := range []string{"cli", "go", "s3"} {
 		s.MustRun("rm", "film/"+path)
 		delete(s.files, path)
 	}
-	require.NoError(t, connection.Close())
 	s.waitUntilOnlyFilesAreStored(3 * stagedSize)
 	requireFiles(t, s.Cluster, "film", s.files)
 
@@ -177,7 +177,11 @@ func TestAutomaticPlacementExceedsTheCapacityOfOneGroup(t *testing.T) {
 	for index := range cluster.DataCount*capacityMiB/fileMiB + 1 {
 		path := fmt.Sprint(index)
 		s.files[path] = makeContent(path, fileMiB<<20)
-		putFile(t, s.film, path, s.files[path])
+		// At this capacity, a group can fill between two plans.
+		waitUntilTrue(t, "a group has space for "+path, func() bool {
+			_, err := s.film.PutBytes(t.Context(), path, s.files[path], client.PutOptions{})
+			return err == nil
+		})
 		if index == 2 {
 			s.waitForDataGroups()
 		}
