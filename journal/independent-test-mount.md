@@ -23,6 +23,7 @@ Each was reproduced before its fix, unless the row says otherwise. The tests are
 | The timer publishes half of an append that the kernel has split at a page, and another mount's append follows | The timer waits for the remainder |
 | After an outage above the timeout, appends continue behind a gap, and only the close fails | The next write fails too |
 | An open just after a failed close reads the refused content | The close detaches the node |
+| A new, empty file whose lock failed stays unpublished until its release. An open then finds it, and misses another mount's save of that name. The fault test found this once | A lookup of such a file reads a quorum, and stored content takes the name. Detaching the node at the failed lock would miss the same read without a fault |
 | A save undoes another machine's `chmod` or extended attribute | The save is conditional on them, and merges |
 | Another process's rename publishes half of an edit | Only the writer's rename replaces stored content |
 | Samba fails to open a file that has changed within 1 s of a listing | See below |

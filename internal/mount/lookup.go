@@ -63,12 +63,12 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 	})
 }
 
-// lookUpLocally answers for an unpublished file.
+// lookUpLocally answers for an unpublished file that has content.
 func (f *fileSystem) lookUpLocally(parent *node, name string, out *fuse.EntryOut) (isFound bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	child := parent.children[name]
-	isFound = child != nil && child.isUnpublished()
+	isFound = child != nil && child.isUnpublished() && !child.isEmptyCreation()
 	if isFound {
 		f.fillEntry(child, out, false)
 	}
@@ -215,6 +215,10 @@ func (f *fileSystem) mergeEntry(n *node, found *entry, locked *node) bool {
 	isAppended := found.fileID == n.entry.fileID && found.appendBase == n.entry.appendBase
 	switch {
 	case n.isUnpublished():
+		// A read from before the creation may have found a file that was deleted since.
+		if n.isEmptyCreation() && found.size > 0 && found.version >= n.creation.minVersion {
+			n.detachFromParent()
+		}
 	case !isAppended || found.fileType != n.fileType || (n.edit != nil && !n.edit.isAppend):
 		n.detachFromParent()
 	case found.content != nil || (len(n.handles) == 0 && n.edit == nil):
@@ -246,13 +250,14 @@ func (n *node) adoptVersion(found *entry) {
 	n.entry, n.hasOutdatedPages = *found, true
 }
 
-// refreshNode reads the name of n again, unless n has lost it.
+// refreshNode reads the name of n again, unless n has lost it. Of unpublished files, only an empty one needs that, and only withData.
 func (f *fileSystem) refreshNode(ctx context.Context, n *node, withData bool) error {
 	var parent *node
 	var name string
 	var isRoot, isAttached bool
 	f.runLocked(func() {
-		parent, name, isRoot, isAttached = n.parent, n.name, n.isVolumeRoot(), n.isAttached() && !n.isUnpublished()
+		parent, name, isRoot = n.parent, n.name, n.isVolumeRoot()
+		isAttached = n.isAttached() && (!n.isUnpublished() || withData && n.isEmptyCreation())
 	})
 	switch {
 	case isRoot:

@@ -26,6 +26,7 @@ func TestOverlaps(t *testing.T) {
 		"RemovalAfterRefusal": testRemovalAfterRefusal, "DirectoryRenameDuringSave": testDirectoryRenameDuringSave,
 		"CloseAfterFailedUnlock": testCloseAfterFailedUnlock, "UnlockFollowsRelease": testUnlockFollowsRelease,
 		"LockOfDeletedFile": testLockOfDeletedFile, "LockOfRenamedFile": testLockOfRenamedFile,
+		"OpenAfterConcurrentCreation": testOpenAfterConcurrentCreation,
 	})
 }
 
@@ -237,6 +238,24 @@ func testOpenAfterFailedClose(t *testing.T, f *fixture) {
 	f.first.requireFile("file", "old")
 	f.first.requireScript("printf er | cat >>file")
 	f.RequireFile("file", []byte("older"))
+}
+
+// testOpenAfterConcurrentCreation keeps a new, empty file unpublished, as it is between its close and its release.
+func testOpenAfterConcurrentCreation(t *testing.T, f *fixture) {
+	for name, delay := range map[string]time.Duration{"cached-name": 0, "expired-name": 1100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			ours := f.first.openFile(name, os.O_RDWR|os.O_CREATE)
+			f.first.requireFile(name, "")
+			f.second.writeFile(name, "theirs")
+			time.Sleep(delay)
+			require.Equal(t, "theirs", f.first.readFile(name))
+			require.NoError(t, lockFile(ours, unix.LOCK_EX))
+			require.Equal(t, "theirs", readStart(ours))
+			writeTextAt(t, ours, " and ours", int64(len("theirs")))
+			require.NoError(t, ours.Close())
+			require.Equal(t, "theirs and ours", f.first.readFile(name))
+		})
+	}
 }
 
 // testAppendedRecordsStayWhole appends for longer than the delay of a publication. The kernel splits each write at a page boundary.
