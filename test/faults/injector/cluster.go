@@ -36,9 +36,10 @@ type cluster struct {
 	// spares provide the hosts and addresses for new nodes. A removed node becomes one.
 	spares []*process
 	// removedNodes have exited for good.
-	removedNodes []*process
-	clientConfig string
-	spreads      bool
+	removedNodes        []*process
+	clientConfig        string
+	spreads             bool
+	usesBulkDirectories bool
 	// observer is never subject to a fault.
 	observer *client.Client
 }
@@ -53,7 +54,10 @@ func (c *cluster) getWorkloads() []*process { return slices.Concat(c.clients, c.
 
 // createCluster creates the hosts and the credentials, and starts nothing.
 func createCluster(config Config) (c *cluster, err error) {
-	c = &cluster{clientConfig: filepath.Join(config.Directory, "credentials", "client.toml"), spreads: config.Spreads}
+	c = &cluster{
+		clientConfig: filepath.Join(config.Directory, "credentials", "client.toml"),
+		spreads:      config.Spreads, usesBulkDirectories: config.UsesBulkDirectories,
+	}
 	if IsRouter() {
 		if c.network, err = newNetwork(); err != nil {
 			return nil, err
@@ -117,7 +121,13 @@ func joinTexts(processes []*process, format func(*process) string) string {
 
 func (c *cluster) makeServerArguments(server *process) []string {
 	credentials := filepath.Dir(c.clientConfig)
-	arguments := []string{string(server.role), "--name", server.name, "--data-dir", server.dataDirectory, "--listen", server.addresses[0]}
+	arguments := []string{string(server.role), "--name", server.name, "--listen", server.addresses[0]}
+	if server.role == roleNode && c.usesBulkDirectories {
+		// Both are below dataDirectory, so that a wipe or an image covers both.
+		arguments = append(arguments, "--data-dir", filepath.Join(server.dataDirectory, "main"), bulkFlag, server.getBulkDirectory())
+	} else {
+		arguments = append(arguments, "--data-dir", server.dataDirectory)
+	}
 	if server.role == roleController {
 		peers := joinTexts(c.controllers, func(p *process) string { return p.name + "=" + p.addresses[1] })
 		return append(arguments, "--peers", peers, "--secrets-file", filepath.Join(credentials, "controller-secrets.toml"))

@@ -35,6 +35,8 @@ type Config struct {
 	LargePercent uint
 	// Spreads gives the workload's allocations data allocations.
 	Spreads bool
+	// UsesBulkDirectories starts every node with --bulk-dir.
+	UsesBulkDirectories bool
 	// Episodes selects from ListEpisodes.
 	Episodes       []string
 	Duration       time.Duration
@@ -189,6 +191,9 @@ func (i *injector) verifyFinalState() {
 	i.waitUntilHealthy()
 	i.timeline.Statuses = i.statuses.stopRecording()
 	i.runStep(i.stopClients)
+	if i.config.UsesBulkDirectories {
+		i.runStep(i.requireBulkSegments)
+	}
 	if i.config.Spreads {
 		i.runStep(i.requireSpreadContent)
 	}

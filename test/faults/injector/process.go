@@ -56,6 +56,9 @@ func newCommand(prefix []string, arguments ...string) *exec.Cmd {
 }
 
 func (p *process) start() error {
+	if err := p.createBulkDirectory(); err != nil {
+		return err
+	}
 	log, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

@@ -33,6 +33,7 @@ func newRunCommand() *cobra.Command {
 		"limit on each wait for a restart, repair or convergence")
 	flags.StringVar(&partitions, "partitions", "auto", "on, off, or auto: on where network namespaces are available")
 	flags.BoolVar(&config.Spreads, "spread", false, "store staged content in data allocations")
+	flags.BoolVar(&config.UsesBulkDirectories, "bulk-dirs", false, "give every node a bulk directory")
 	addLoadFlags(command, &config.Rate, &config.Seed, &config.LargePercent)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := errors.Join(validateRate(config.Rate), validateChoices("partitions", []string{partitions}, []string{"on", "off", "auto"}),
