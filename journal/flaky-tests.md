@@ -74,6 +74,9 @@ In all 16, that was a read of Pebble's job for table statistics, so the test's o
 The tests of cold tables now disable both jobs, and this one passed 40 of 40 runs. `TestStatsAndSavesCompleteWhileDiskReadsAreHeld` had the same race, and now holds only the reads of requests.
 No assertion has changed, and both tests still fail with their mutants.
 
+The second test kept Pebble's compactions, and still failed 9 times in at most 900 runs on a loaded machine. It timed out while it waited for a read of a table, or panicked because Pebble had closed the table of a held read.
+Only Pebble's in-memory file panics then: a real one returns an error, and `readIndex` repeats the call. With both jobs disabled, the test passed more than 800 runs without a failure.
+
 By reading, `TestDamagedStoreIsDeletedOnlyAfterTheRebuild` gave a restarted node only 3 s to set its store aside. Those 3 s now begin when the node is ready.
 
 ## The controllers' tests on one core

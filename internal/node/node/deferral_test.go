@@ -146,7 +146,8 @@ func TestStatsAndSavesCompleteWhileDiskReadsAreHeld(t *testing.T) {
 	var heldSuffix atomic.Value
 	heldSuffix.Store("none")
 	held, released := make(chan struct{}, 1), make(chan struct{})
-	options := storage.Options{FS: colddisk.New(vfs.NewMem(), func(path string) {
+	// A compaction would close the table of a held read, or replace it with one that Pebble opens and reads without a hold.
+	options := storage.Options{DisablesIndexJobs: true, FS: colddisk.New(vfs.NewMem(), func(path string) {
 		suffix := heldSuffix.Load().(string)
 		if strings.HasSuffix(path, suffix) && isReadOfRequest() && heldSuffix.CompareAndSwap(suffix, "none") {
 			held <- struct{}{}

@@ -24,7 +24,7 @@ func makeColdKey(index int) []byte { return fmt.Appendf(nil, "%c%08d", kv.SpaceO
 func writeColdTables(t *testing.T, filesystem vfs.FS, path string) (*Store, kvtest.Model) {
 	options, model, generator := newTestOptions(filesystem, manualLimits), kvtest.Model{}, kvtest.NewGenerator(1)
 	// A background job would read the tables concurrently, or replace them with cached ones.
-	options.disablesIndexJobs = true
+	options.DisablesIndexJobs = true
 	store, err := Open(path, options)
 	require.NoError(t, err)
 	writeFragments(store, model, 1, 1000)

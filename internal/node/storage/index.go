@@ -89,7 +89,7 @@ func openIndex(d *directory, mode indexMode, options *Options, waiting *stall, f
 	filesystem.metadata.stall, filesystem.metadata.isServing = waiting, &x.isServing
 	x.options = x.newPebbleOptions(filesystem, options.Logger, fail)
 	x.options.ReadOnly, x.options.ErrorIfNotExists = mode == indexReadOnly, mode != indexCreate
-	x.options.DisableTableStats, x.options.DisableAutomaticCompactions = options.disablesIndexJobs, options.disablesIndexJobs
+	x.options.DisableTableStats, x.options.DisableAutomaticCompactions = options.DisablesIndexJobs, options.DisablesIndexJobs
 	var err error
 	if x.db, err = pebble.Open(d.getPath(indexDirectoryName), x.options); err != nil {
 		return nil, classifyReadError(fmt.Errorf("open the index: %w", err))

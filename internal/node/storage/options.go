@@ -42,10 +42,10 @@ type Options struct {
 	VerifyFragment func(key, fragment []byte) bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// DisablesIndexJobs stops Pebble's background statistics and compactions, for tests that control each read of a table.
+	DisablesIndexJobs bool
 
 	limits limits
-	// disablesIndexJobs stops Pebble's background statistics and compactions, for tests that control each read of a table.
-	disablesIndexJobs bool
 }
 
 // limits holds the sizes and delays that tests reduce.

@@ -117,7 +117,7 @@ func TestStoreOpensWholeAfterLongReadErrorOfTheIndex(t *testing.T) {
 	filesystem := injectReadErrors(image, func(path string) bool { return isFailing.Load() && strings.HasSuffix(path, ".sst") })
 	options := newTestOptions(filesystem, manualLimits)
 	// The store is never closed, and Pebble would repeat a failed read of its statistics without end.
-	options.disablesIndexJobs = true
+	options.DisablesIndexJobs = true
 	fatalErrors := make(chan error)
 	options.OnFatal = func(err error) { fatalErrors <- err }
 	store, err := Open(testPath, options)
