@@ -160,18 +160,7 @@ func formatOperation(operation *record.Operation) string {
 }
 
 func (r *Report) countOperation(operation *record.Operation) {
-	request := &operation.Request
-	name := "go " + string(request.Kind)
-	if request.Gateway != "" {
-		name = "s3 " + string(request.Kind)
-	}
-	if request.IsStalled {
-		name += " stalled"
-	}
-	if request.IsFinal {
-		name = "final " + string(request.Kind)
-	}
-	r.countOutcome(name, operation.Response.Outcome)
+	r.countOutcome(operation.Request.FormatName(), operation.Response.Outcome)
 }
 
 func (r *Report) countOutcome(name string, outcome record.Outcome) {

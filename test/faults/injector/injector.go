@@ -189,6 +189,7 @@ func (i *injector) verifyFinalState() {
 	i.logEvent("final verification")
 	i.timeline.FaultsEnded = record.GetTime()
 	i.waitUntilHealthy()
+	i.runStep(i.waitForExpectedOperations)
 	i.timeline.Statuses = i.statuses.stopRecording()
 	i.runStep(i.stopClients)
 	if i.config.UsesBulkDirectories {

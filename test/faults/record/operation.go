@@ -129,6 +129,21 @@ type Request struct {
 // IsWrite reports whether the request has changes.
 func (r *Request) IsWrite() bool { return len(r.Changes) > 0 }
 
+// FormatName returns the name under which a report counts the request.
+func (r *Request) FormatName() string {
+	if r.IsFinal {
+		return "final " + string(r.Kind)
+	}
+	name := "go " + string(r.Kind)
+	if r.Gateway != "" {
+		name = "s3 " + string(r.Kind)
+	}
+	if r.IsStalled {
+		name += " stalled"
+	}
+	return name
+}
+
 // SharesContent reports whether the request makes stored content current under a further path or version.
 func (r *Request) SharesContent() bool {
 	return slices.ContainsFunc(r.Changes, func(change Change) bool { return change.Kind == KindCopy || change.Kind == KindRestore })
