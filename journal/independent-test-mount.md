@@ -72,3 +72,12 @@ The load average was 160, so the elapsed times say nothing.
 
 Each `stat` of a file outside a listing is a quorum read. The kernel could cache the names for threads that only call `stat`, but the finding on deleted lock files shows what that risks.
 A random read of 64 KiB fetches a whole fragment of 256 KiB, which is the least that a member sends.
+
+## Incomplete records in short fault runs
+
+The checker's requirements are unchanged. The injector now waits for what it had left to timing.
+
+| Missing from the record | Cause | Fix |
+|---|---|---|
+| `s3 multipart` | Three episodes gave as few as 3 successes, and one episode at a rate of 100 gave none | The load continues until each kind has succeeded. A minimum count of operations would lengthen every run |
+| `status had to be unavailable` | Under the race detector, a status call began 0.1 s before an outage of 5.5 s and took 4.5 s. The next one ended 0.1 s after the outage | The outage lasts until a call within it has returned |

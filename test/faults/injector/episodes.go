@@ -117,11 +117,13 @@ func (*injector) injectIntoEach(targets []*process, inject func(*process) *fault
 // disableQuorum lasts long enough to expose a write that exceeds checker.RefusalLimit, also if its home gateway fails meanwhile.
 func (i *injector) disableQuorum() {
 	i.disableProcesses(i.drawProcesses(i.nodes, toleratedCount+1, toleratedCount+3))
-	delay := time.Duration(i.random.Int64N(int64(checker.RefusalLimit)))
+	startTime, delay := record.GetTime(), time.Duration(i.random.Int64N(int64(checker.RefusalLimit)))
 	i.sleep(delay)
 	i.stopProcesses(i.drawProcesses(i.gateways, 0, 1))
 	i.sleep(checker.RefusalLimit - delay)
 	i.sleepBetween(500*time.Millisecond, 1500*time.Millisecond)
+	// The checker needs a status call within the outage, and one that began before it can last for most of it.
+	i.waitForStatusSince(startTime, hasHealth)
 }
 
 func (i *injector) disableFrontends() {

@@ -84,7 +84,10 @@ func (r *statusRecorder) stopRecording() []record.Status {
 
 // waitForStatus returns once a status that began after the call satisfies isMatch.
 func (i *injector) waitForStatus(isMatch func(record.Status) bool) {
-	start := record.GetTime()
+	i.waitForStatusSince(record.GetTime(), isMatch)
+}
+
+func (i *injector) waitForStatusSince(start int64, isMatch func(record.Status) bool) {
 	i.retryStep(func(context.Context) error {
 		return i.statuses.checkAnyStatus(start, isMatch)
 	})
@@ -95,5 +98,7 @@ func (i *injector) waitUntilHealthy() {
 }
 
 func (i *injector) waitForNewStatus() {
-	i.waitForStatus(func(status record.Status) bool { return status.Health != "" })
+	i.waitForStatus(hasHealth)
 }
+
+func hasHealth(status record.Status) bool { return status.Health != "" }
