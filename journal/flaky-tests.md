@@ -75,7 +75,7 @@ The tests of cold tables now disable both jobs, and this one passed 40 of 40 run
 No assertion has changed, and both tests still fail with their mutants.
 
 The second test kept Pebble's compactions, and still failed 9 times in at most 900 runs on a loaded machine. It timed out while it waited for a read of a table, or panicked because Pebble had closed the table of a held read.
-Only Pebble's in-memory file panics then: a real one returns an error, and `readIndex` repeats the call. With both jobs disabled, the test passed more than 800 runs without a failure.
+Only Pebble's in-memory file panics then: a real one returns an error, and `readIndex` repeats the call. With both jobs disabled, the test passed 1,500 of 1,500 runs.
 
 By reading, `TestDamagedStoreIsDeletedOnlyAfterTheRebuild` gave a restarted node only 3 s to set its store aside. Those 3 s now begin when the node is ready.
 
@@ -84,3 +84,8 @@ By reading, `TestDamagedStoreIsDeletedOnlyAfterTheRebuild` gave a restarted node
 With `-test.cpu=1` on a loaded machine, two tests failed once each. `TestGroupWithoutAQuorumStaysUnconfirmedUntilDiscarded` gave a refused write a deadline of 300 ms, which made its outcome unknown
 if it fell within an attempt. The write now gets its own retry period. `TestStaleSurvivorRecoversAndReusesNoID` expected "not found" from the first lookup of an expired name. By reading, the expired
 entry answers if that lookup is slow. The test now repeats the lookup.
+
+## Tests that predate wide batches
+
+Two dependences on timing were found by reading, and neither was seen to fail. `TestAcknowledgedWriteSurvivesExchangeOfThreeNodes` needs a narrow batch, so its writer now waits until it knows that three members are down.
+`TestSevenNodesTakeWritesAfterAllAreKilledUnderLoad` now waits until all members have the parent of each interrupted write. No assertion has changed.

@@ -38,6 +38,7 @@ func TestSevenNodesTakeWritesAfterAllAreKilledUnderLoad(t *testing.T) {
 				slots = append(slots, slices.Index(members, holder))
 			}
 			writer.put("file", []byte("0"))
+			waitUntilConverged(t, allocation, 1) // Each member of slots must have the parent of the interrupted write.
 			interruptions = append(interruptions, func() { writer.putAndCrashAfterAccepts("file", []byte("1"), slots) })
 			continue
 		}

@@ -101,7 +101,10 @@ func TestAcknowledgedWriteSurvivesExchangeOfThreeNodes(t *testing.T) {
 			putFile(t, allocation, "first", content)
 		},
 		"client dies before Commit": func(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation) {
-			newCrashingClient(t, c, allocation.GetName()).putAndCrashBeforeCommit("first", content)
+			writer := newCrashingClient(t, c, allocation.GetName())
+			// Until then, the batch would be wide, and a recovery could rebuild it from its 4 remaining holders.
+			waitUntilTrue(t, "the writer knows that 3 members are down", func() bool { return writer.CountDownMembers() == 3 })
+			writer.putAndCrashBeforeCommit("first", content)
 		},
 	}
 	for name, writeFirst := range writers {
