@@ -73,7 +73,16 @@ func (l *commitLog) takePending(next address) {
 
 func (l *commitLog) commitPending() {
 	l.mutex.Lock()
-	segmentSize, next := l.getSegmentSize(), l.pending.getEnd()
+	segmentSize := l.getSegmentSize()
+	if l.mustRotate(segmentSize) {
+		l.mutex.Unlock()
+		// The sample of the free space may be older than the write that filled the filesystem.
+		if isDiskFull(l.writer.prepareNextSegment()) {
+			segmentSize = fullFilesystemSegmentSize
+		}
+		l.mutex.Lock()
+	}
+	next := l.pending.getEnd()
 	if l.mustRotate(segmentSize) {
 		next = next.getSegment().getNext().getStart()
 	}

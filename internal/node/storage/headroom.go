@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"os"
 	"syscall"
 
@@ -20,6 +21,10 @@ const (
 	recoveryDivisor = 2
 	// Only the writes before FinishStartup may use the last 1/restartDivisor of it.
 	restartDivisor = 4
+
+	fullFilesystemSegmentSize = 2 * maxSegmentSize
+	// nextSegmentFileName is an empty file with the headroom of the next log segment. One that a crash leaves is replaced.
+	nextSegmentFileName = "NEXT"
 )
 
 func (s *Store) getHeadroom() int64 {
@@ -35,7 +40,7 @@ func (s *Store) FinishStartup() { s.log.writer.isStarted.Store(true) }
 // getLogSegmentSize keeps the log in its segment while the filesystem is full, because the headroom is there.
 func (s *Store) getLogSegmentSize() int64 {
 	if s.isFilesystemFull() {
-		return 2 * maxSegmentSize
+		return fullFilesystemSegmentSize
 	}
 	return s.getSegmentSize()
 }
@@ -76,6 +81,45 @@ func (w *segmentWriter) hasBlocksUpTo(end int64) bool {
 	const countedBlockSize = 512
 	var status syscall.Stat_t
 	return syscall.Fstat(int(w.file.Fd()), &status) == nil && status.Blocks*countedBlockSize >= end+directAlignment
+}
+
+func (d *directory) getNextSegmentPath() string {
+	return d.getPath(segmentDirectoryName, nextSegmentFileName)
+}
+
+// prepareNextSegment allocates the headroom before its segment exists, because a node cannot start
+// on a full filesystem if its last segment has none. After an error, a rotation creates a segment without it.
+func (w *segmentWriter) prepareNextSegment() error {
+	d := w.segments.main
+	file, err := d.fs.Create(d.getNextSegmentPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = file.Preallocate(0, 2*w.headroom); !isDiskFull(err) {
+		err = nil
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, d.fs.Remove(d.getNextSegmentPath()))
+	}
+	w.isNextPrepared = true
+	return nil
+}
+
+// openNewSegment uses the file of prepareNextSegment, if there is one.
+func (w *segmentWriter) openNewSegment(created *segment) (vfs.File, error) {
+	d := created.device
+	if !w.isNextPrepared {
+		return d.createSegmentFile(created.id)
+	}
+	if err := d.fs.Rename(d.getNextSegmentPath(), created.getPath()); err != nil {
+		return nil, err
+	}
+	w.isNextPrepared = false
+	file, err := d.fs.OpenReadWrite(created.getPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return d.syncNewSegmentFile(file)
 }
 
 // rotateSegment moves the log and its headroom to a new segment. A failure to free or to allocate the headroom loses no data.

@@ -33,6 +33,7 @@ type segmentWriter struct {
 	// These fields belong to the log's writer, and headroom.go describes them.
 	headroom, allocatedEnd int64
 	isStarted              atomic.Bool
+	isNextPrepared         bool
 	// smallFrameBytes counts the bytes since the last bulk frame.
 	smallFrameBytes int64
 	sealBuffer      [frameHeaderSize]byte
@@ -46,7 +47,7 @@ func (w *segmentWriter) createSegment(created *segment) error {
 		return err
 	}
 	return w.stall.retryOperation(func() error {
-		file, err := created.device.createSegmentFile(created.id)
+		file, err := w.openNewSegment(created)
 		if err == nil {
 			w.file, w.segment, created.creationTime = file, created, time.Now()
 			w.segments.addSegment(created)

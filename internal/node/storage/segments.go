@@ -67,6 +67,11 @@ func (d *directory) createSegmentFile(id segmentID) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	return d.syncNewSegmentFile(file)
+}
+
+// syncNewSegmentFile returns file, or closes it after an error.
+func (d *directory) syncNewSegmentFile(file vfs.File) (vfs.File, error) {
 	// Without a journal, ext4 writes a new inode only when the file itself is synced.
 	if err := errors.Join(file.Sync(), d.syncDirectory(d.getPath(segmentDirectoryName))); err != nil {
 		return nil, errors.Join(err, file.Close())
