@@ -130,3 +130,20 @@ Four runs of 14 episodes, with 148,000 operations and 231 faults, had no violati
 With 30 ms in place of 1 s, it found 11 writes in those (4 puts, 3 copies, 3 deletions and a rename), and still none in the strict allocations.
 
 The excuse that counts a controller's fault as an impaired node stays. The record has neither the leader nor the times at which a member is stopped, and no promise bounds an election.
+
+## Wide batches, and three other changes
+
+A model that wrote none of these changes read their diffs. It ran no mutants.
+
+| Test | Verdict |
+|---|---|
+| `TestFastPathNine`, now `TestFastPathNeedsEightMembers` | Stricter: both sides of the new quorum, and two old disks in place of one. Its final read had moved from all members to six. It now makes both reads |
+| `TestSevenMembersRollBackWithAnyEvidence` | The case with a certificate has the same five holders in `TestSevenMembersRollBackWhatTheFastPathCannotHaveDecided`. The case with witnesses has four holders, because five and the three absent members may now have decided the batch. The case of an abandonment went with its rule. `TestSevenRestartedMembersDecideWithAnyHolderCount` requires an exact result for 0 to 7 holders, and permits no wait |
+| `TestBatchWithoutWitnessesToleratesOneOldDisk` | As strict. `TestNarrowTailKeepsTheRulesOfItsRelease` has the same steps at five holders, and seven more counts |
+| The other scenarios of the coordinator | As strict. Their holders move to the new thresholds, and three expected waits became required results. `TestRecoveryRollsBackBatchWithDamagedSixthFragment` has both sides of its threshold, and has regained its read from all members |
+| `TestTailIsFoundAtStartAndAwaitsQuorum`, and the simulator's write with seven members | Stricter: neither excuses a wait for more than seven |
+| The simulator's check for lost updates | **Narrower, as the protocol requires.** A batch is proven unacknowledged by four members that lack it, and was by two. The formula is the same with a fast quorum of 8 in place of 10, and the simulator has its own constant |
+| The simulator's check of deleted fragments | Unchanged for ordinary fragments. **It skips extra fragments,** so their early deletion shows only in a later recovery |
+| The simulator's confirmation of a repeated range write | Right. It is the rule for copies: only after a second attempt, and 7 members of one epoch must still confirm before the acknowledgement. No other kind of write gained an excuse |
+| `TestHomeCountsTheTimeInItsSocket` | As strict. Its second case required a missed conflict, and is now a known issue with the same expected status |
+| `TestSmallAllocationsLeaveTheNodesThatALargeOneFills` | The script's nodes, capacity and sizes, and the same result, through Go in place of S3. **Its timeout is looser:** 2 minutes against 35 s. One whole run took 15 s at a load average above 200. The timeout is unchanged |

@@ -68,6 +68,7 @@ func TestRecoveryRollsBackBatchWithDamagedSixthFragment(t *testing.T) {
 		s.completeWrite(allMembers)
 		requireConverged(s)
 		s.requireContent("012345", "x", expected)
+		s.requireContent(allMembers, "x", expected)
 	}
 }
 

@@ -319,6 +319,7 @@ func TestFastPathNeedsEightMembers(t *testing.T) {
 	s.revertMembers("01")
 	s.completeWrite("0123489")
 	s.requireContent("012389", "x", "X")
+	s.requireContent(allMembers, "x", "X")
 }
 
 func TestDeleteAtUndo(t *testing.T) {
