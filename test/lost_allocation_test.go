@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +42,20 @@ func TestDeletionWithoutQuorumFreesTheSpace(t *testing.T) {
 
 	// The status covers only groups with allocations, so their count exceeds that of the groups.
 	fillAllocations(t, c, 40).requireReadable(t, c)
+}
+
+func TestKnownBugDeletionOfALostAllocationIgnoresLockedSnapshots(t *testing.T) {
+	t.Parallel()
+	c := startMembershipCluster(t, 10, replaceAfter)
+	lost := createAllocation(t, c, "lost")
+	putFile(t, lost, "delivery", makeContent("delivery", 1000))
+	_, err := lost.CreateSnapshot(t.Context(), "locked", client.SnapshotOptions{LockedUntil: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	waitUntilConverged(t, lost, putFile(t, lost, "later", makeContent("later", 1000)).Version)
+	removed := getMembers(t, lost)[:5]
+	c.Wipe(removed...)
+	c.MustRun(append([]string{"nodes", "remove", "--force"}, removed...)...)
+	c.Start(removed...)
+	c.MustRun("allocation", "delete", "--force", "lost")
+	t.Skip("known bug: the deletion of a lost allocation changes only the catalog, although 5 members have its locked snapshot")
 }

@@ -68,9 +68,9 @@ func TestManualLinksEachScriptOnce(t *testing.T) {
 func TestManualLinksEachPackageTestOnce(t *testing.T) {
 	repository := os.DirFS(repositoryRoot)
 	var declared []string
-	for _, directory := range []string{"client", "cmd", "internal", "test/mount"} {
+	for _, directory := range []string{"client", "cmd", "internal", "test"} {
 		require.NoError(t, fs.WalkDir(repository, directory, func(path string, _ fs.DirEntry, err error) error {
-			if err != nil || !strings.HasSuffix(path, "_test.go") {
+			if err != nil || !strings.HasSuffix(path, "_test.go") || strings.HasPrefix(path, "test/knownbugs/") {
 				return err
 			}
 			source, err := fs.ReadFile(repository, path)

@@ -3,11 +3,16 @@
 package mount
 
 import (
+	"errors"
+	"io"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/client"
 )
 
 func TestKnownBugSaveByAnotherProcessAdvancesAnOutdatedBase(t *testing.T) {
@@ -26,4 +31,25 @@ func TestKnownBugLockOfADirectoryIsLocal(t *testing.T) {
 		directory := m.openFile(".", os.O_RDONLY)
 		require.NoError(t, unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB), "the kernel now passes the lock to FUSE")
 	}
+}
+
+func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	f.PutFile("file", []byte(makeText("original", 1<<20)))
+	writer, reader := f.first.openFile("file", os.O_WRONLY), f.second.openFile("file", os.O_RDONLY)
+	probe, err := f.Open(t.Context(), "file")
+	require.NoError(t, err)
+	defer probe.Close()
+	writeTextAt(t, writer, "ours", 0)
+	f.PutFile("file", []byte("theirs"))
+	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{Retention: new(time.Duration(0))}))
+	waitUntil(t, func() bool {
+		_, err := probe.ReadAt(make([]byte, 1), 0)
+		return errors.Is(err, client.ErrVersionPruned)
+	})
+	_, err = io.ReadAll(reader)
+	require.ErrorIs(t, err, unix.ESTALE, "the bug is fixed: expect the original content, and remove the known issue")
+	require.Error(t, writer.Close())
+	require.Empty(t, f.second.readConflictCopies(), "the bug is fixed: expect a conflict copy, and remove the known issue")
+	f.RequireFile("file", []byte("theirs"))
 }

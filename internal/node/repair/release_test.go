@@ -247,3 +247,35 @@ func TestPendingOfferSuspendsOnlyTheVerdictOfItsAllocation(t *testing.T) {
 	c.Clock.Advance(time.Minute)
 	require.Len(t, getRepairer(c, 9).GetUnrebuildableFiles(), 2)
 }
+
+// The members return to images from before an acknowledged batch. To the node that has left, that equals a rollback.
+func TestKnownBugTentativeBatchOfAnotherLineageIsReleased(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "common")
+	c.RequireConverged(time.Minute)
+	var images []*memstore.Store
+	for _, member := range c.Group.Members {
+		images = append(images, copyStore(c.Nodes[member.Node].Store))
+	}
+	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
+		return request.GetKind() == wire.KindCommit
+	}
+	client.Put("file", "acknowledged")
+	client.Kill()
+	inspection := c.Inspect(1, client.Allocation)
+	require.EqualValues(t, 1, inspection.TentativeBatches)
+	release := &rebuild.Release{
+		Group: c.Group, Allocation: client.Allocation, Committed: inspection.Committed, HasTail: true, Store: copyStore(c.Nodes[1].Store),
+	}
+	for slot, member := range c.Group.Members {
+		c.StartNode(member.Node, images[slot])
+	}
+	c.DropRequest = nil
+	client = c.NewClient(client.Allocation)
+	client.Put("other", "content")
+	c.RequireConverged(time.Minute)
+	require.Equal(t, "common", client.Get("file"))
+	release.Transport = c.Nodes[1].Process
+	require.NoError(t, runRelease(t, c, release), "the bug no longer shows")
+	t.Skip("known bug: a node erases its acknowledged tentative batch once the members have decided another at that version")
+}
