@@ -8,8 +8,10 @@ import (
 
 const (
 	pauseCheckInterval = 250 * time.Millisecond
+	// maxArrivalError exceeds a kernel tick, within which an arrival time is that of its measurement.
+	maxArrivalError = 50 * time.Millisecond
 	// minContinueWait is the 1 s for which botocore, curl and the SDK for Go await "100 Continue", less the error of an arrival time.
-	minContinueWait = 950 * time.Millisecond
+	minContinueWait = time.Second - maxArrivalError
 	// bodyPeekTimeout only has to outlast the read of data that has arrived.
 	bodyPeekTimeout = 20 * time.Millisecond
 )
@@ -45,7 +47,8 @@ func (c *connection) findHeaderArrival() time.Time {
 		return arrivalTime
 	}
 	headerTime := arrivalTime.Add(-minContinueWait)
-	if start, end := c.server.pauses.findLastPause(); headerTime.After(start) && arrivalTime.Before(end) && c.hasUnreadInput() {
+	start, end := c.server.pauses.findLastPause()
+	if headerTime.After(start) && arrivalTime.Before(end.Add(maxArrivalError)) && c.hasUnreadInput() {
 		return headerTime
 	}
 	return arrivalTime
