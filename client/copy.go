@@ -133,19 +133,23 @@ func (a *Allocation) openIf(
 
 // putCopy keeps the source's ETag without computing an MD5, because file returns only verified data.
 func putCopy(ctx context.Context, call engine.Call, file *File, target string, options *CopyOptions) (CopyResult, error) {
-	putOptions := PutOptions{Attributes: file.info.Attributes, Size: file.info.Size}
+	attributes := file.info.Attributes
 	if options.ReplaceAttributes {
-		putOptions.Attributes = options.Attributes
+		attributes = options.Attributes
 	}
-	// The content is the same, so the attributes that describe it stay.
-	putOptions.BeforeCommit = func(content *Content) error {
-		maps.Copy(content.Attributes, putOptions.Attributes)
-		return nil
-	}
+	putOptions := makeCopyPutOptions(file.info.Size, attributes)
 	prepared, err := receiveBody(ctx, call, target, file, &putOptions, findFileSize(target))
 	if err != nil {
 		return CopyResult{}, err
 	}
 	prepared.Content.ETag = file.read.Answer.File.ETag
 	return commitPut(ctx, call, target, options.Target, &prepared)
+}
+
+// makeCopyPutOptions also keeps the attributes that describe the content, because that is the same.
+func makeCopyPutOptions(size int64, attributes map[string]string) PutOptions {
+	return PutOptions{Attributes: attributes, Size: size, BeforeCommit: func(content *Content) error {
+		maps.Copy(content.Attributes, attributes)
+		return nil
+	}}
 }

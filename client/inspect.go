@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,12 +64,17 @@ func (a *Allocation) Inspect(ctx context.Context) (Inspection, error) {
 			if err := a.getEngine().GetControl().LoadGroupOf(ctx, location.ID); err != nil {
 				return err
 			}
+			if a.getEngine().GetControl().GetGroup(location.ID.Group) == nil {
+				// An admin has deleted the lost data group.
+				return nil
+			}
 			data, err := a.inspectGroup(ctx, location.ID)
 			inspected.DataGroups[index] = DataGroupReport{Group: uint32(location.ID.Group), Members: data.Members}
 			return err
 		})
 	}
 	err = cmp.Or(err, inspections.Wait())
+	inspected.DataGroups = slices.DeleteFunc(inspected.DataGroups, func(report DataGroupReport) bool { return report.Group == 0 })
 	return inspected.Inspection, a.wrapError("inspect", "", err)
 }
 
@@ -85,6 +91,8 @@ type inspectedGroup struct {
 	group *cluster.Group
 	// locations is the longest list that a member has reported.
 	locations []history.Location
+	// isLocked means that some member has a locked snapshot.
+	isLocked bool
 }
 
 func (a *Allocation) inspectMembers(ctx context.Context) (inspectedGroup, error) {
@@ -169,6 +177,7 @@ func (g *inspectedGroup) collectReports(ctx context.Context, replies <-chan *mem
 				}
 			}
 			members[received.slot] = makeMemberReport(members[received.slot].Node, received)
+			g.isLocked = g.isLocked || (received.err == nil && received.reply.IsLocked)
 			if received.err == nil && len(received.reply.Locations) > len(g.locations) {
 				g.locations = received.reply.Locations
 			}

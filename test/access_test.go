@@ -61,6 +61,9 @@ func TestAccessControl(t *testing.T) {
 		"reader":     checkReaderCannotForwardAWrite,
 		"hidden":     checkOtherAllocationsAreHidden,
 		"author":     checkAuthorIsTheKey,
+		"prefix":     checkPrefixKeyIsNotNative,
+		"expiry":     checkExpiredKey,
+		"role":       checkDeletedRole,
 		"quota":      checkQuotaThroughEachFrontend,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/internal/base/jsontext"
 )
 
 const jsonFlag = "json"
@@ -26,7 +28,7 @@ func isJSONRequested(command *cobra.Command) bool {
 // printResult prints value as JSON if --json is set, and otherwise calls writeText, aligning its tab-separated columns.
 func printResult(command *cobra.Command, value any, writeText func(io.Writer)) error {
 	if isJSONRequested(command) {
-		encoded, err := marshalJSON(value)
+		encoded, err := jsontext.Marshal(value)
 		if err == nil {
 			encoded, err = json.MarshalIndent(json.RawMessage(encoded), "", "  ")
 		}
@@ -80,7 +82,7 @@ func writeJSONArray[T any](output io.Writer, items iter.Seq2[T, error]) error {
 		if err != nil {
 			return err
 		}
-		encoded, err := marshalJSON(item)
+		encoded, err := jsontext.Marshal(item)
 		if err != nil {
 			return err
 		}

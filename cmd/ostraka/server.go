@@ -17,6 +17,9 @@ import (
 // maxHeapHeadroom is the most garbage that a busy process with a small live heap accumulates between collections.
 const maxHeapHeadroom = 256 << 20
 
+// maxControllerHeapHeadroom is lower, because no save or open waits for a controller's collections.
+const maxControllerHeapHeadroom = 32 << 20
+
 // finishServerCommand makes command run serve until a signal arrives. It adds
 // the flags that all servers share, and binds every flag to the environment.
 func finishServerCommand(command *cobra.Command, serve func(context.Context, *slog.Logger, *monitoring.Monitor) error) *cobra.Command {
@@ -35,7 +38,11 @@ func finishServerCommand(command *cobra.Command, serve func(context.Context, *sl
 			return err
 		}
 		slog.SetDefault(logger)
-		gctuner.Start(maxHeapHeadroom)
+		if command.Name() == "controller" {
+			gctuner.Start(maxControllerHeapHeadroom)
+		} else {
+			gctuner.Start(maxHeapHeadroom)
+		}
 		// Tools send SIGHUP to make a server reload, and a supervisor does not restart a process that it ends.
 		signal.Ignore(syscall.SIGHUP)
 		ctx, stop := cancelOnSignal(command.Context())

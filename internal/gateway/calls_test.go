@@ -166,7 +166,12 @@ func testVirtualHosts(f *fixture) {
 
 // withHTTPS makes the SDK send aws-chunked bodies, which it does only over HTTPS.
 func (f *fixture) withHTTPS() *fixture {
-	endpoint, certificateFile := f.cluster.ForSubtest(f.T).StartHTTPSGateway()
+	secured, _ := f.startHTTPSGateway()
+	return secured
+}
+
+func (f *fixture) startHTTPSGateway() (secured *fixture, pid int) {
+	endpoint, certificateFile, pid := f.cluster.ForSubtest(f.T).StartHTTPSGateway()
 	certificate, err := os.ReadFile(certificateFile)
 	require.NoError(f, err)
 	roots := x509.NewCertPool()
@@ -175,7 +180,7 @@ func (f *fixture) withHTTPS() *fixture {
 		options.BaseEndpoint, options.HTTPClient = &endpoint, &http.Client{
 			Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}},
 		}
-	})
+	}), pid
 }
 
 func testLineBreaksStayInTheirHeader(f *fixture) {

@@ -44,13 +44,17 @@ func listAllocations(ctx context.Context, configPath string, nodes []string) (na
 		return nil, err
 	}
 	defer connection.Close()
-	clusterMap := connection.GetMap()
-	isNamed := func(member cluster.Member) bool { return slices.Contains(nodes, clusterMap.Nodes[member.Node].Name) }
+	isNamed := func(member cluster.Member) bool {
+		return slices.Contains(nodes, connection.GetMap().Nodes[member.Node].Name)
+	}
 	for allocation, err := range connection.ScanAllocations(ctx, api.AllocationQuery{}) {
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(clusterMap.Groups[allocation.ID.Group].Members[:], isNamed) {
+		if err := connection.LoadGroupOf(ctx, allocation.ID); err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(connection.GetGroup(allocation.ID.Group).Members[:], isNamed) {
 			names = append(names, allocation.Name)
 		}
 	}

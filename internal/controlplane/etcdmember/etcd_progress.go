@@ -31,7 +31,9 @@ func (m *Member) monitorProgress(ctx context.Context) error {
 	}
 }
 
-func (m *Member) isStalled() bool {
+func (m *Member) isStalled() bool { return m.hasWaitedFor(stallTimeout) }
+
+func (m *Member) hasWaitedFor(timeout time.Duration) bool {
 	start := m.waitingSince.Load()
-	return start != nil && time.Since(*start) > stallTimeout
+	return start != nil && time.Since(*start) > timeout
 }

@@ -31,7 +31,8 @@ const (
 // heartbeats deliver. A node gathers a report after it receives the number, so the
 // report is newer than the request without any comparison of clocks.
 type ReportCollector struct {
-	RoundStarted wait.Broadcast
+	// Requested signals each node that a new round asks.
+	Requested wait.Topics[cluster.NodeID]
 
 	mutex sync.Mutex
 	// lastRound starts at random, so that a report for another controller's round never counts.
@@ -100,7 +101,9 @@ func (r *ReportCollector) CollectFirstReports(
 		request.Round = current.number
 	}
 	r.mutex.Unlock()
-	r.RoundStarted.Notify()
+	for id := range requests {
+		r.Requested.Notify(id)
+	}
 	current.waitForReports(ctx)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

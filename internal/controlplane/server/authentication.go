@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
@@ -42,9 +44,15 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 		}
 		return caller{Peer: peer, kind: gateways}, nil
 	case security.RoleAccessKey:
-		key := etcdmember.ReadState(c.mirror, func(s *state.State) *api.Key { return s.GetKey(peer.Name) })
+		// The phase is read first, because a recovery may add the key and end between the two reads.
+		phaseErr := c.checkKeyCanBeRefused(peer.Name)
+		key := etcdmember.ReadState(c.mirror, func(s *state.State) *api.Key { return c.findEffectiveKey(s, peer.Name) })
 		if key == nil || !api.IsKeyHolder(key, peer) {
-			return caller{}, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
+			refusal := api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
+			return caller{}, cmp.Or[error](phaseErr, refusal)
+		}
+		if key.IsExpired() {
+			return caller{}, api.NewError(api.ErrPermission, "%v", &api.ExpiredKeyError{Key: key})
 		}
 		if key.Admin {
 			return caller{Peer: peer, kind: admins, key: key}, nil
@@ -53,6 +61,10 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 	default:
 		return caller{Peer: peer, kind: anonymous}, nil
 	}
+}
+
+func (c *controller) checkKeyCanBeRefused(id string) error {
+	return etcdmember.ReadState(c.mirror, func(s *state.State) error { return recovery.CheckKeyCanBeRefused(s, id) })
 }
 
 func (c *controller) checkNotReplaced(peer security.Peer) error {

@@ -63,7 +63,11 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 	}
 	// A user learns only that its own allocation is gone, and nothing about other names.
 	if from.kind == users && !slices.ContainsFunc(from.key.Grants, func(grant api.Grant) bool { return grant.Name == *name }) {
-		return nil, api.NewError(api.ErrPermission, "allocation %.80q does not exist, or access key %s has no grant on it", *name, from.Name)
+		if api.HasGrantOnName(from.key, *name) {
+			return nil, api.NewError(api.ErrPermission, "%s has grants only on prefixes of allocation %q, and those work only through S3",
+				api.DescribeKey(from.key), *name)
+		}
+		return nil, api.NewError(api.ErrPermission, "allocation %.80q does not exist, or %s has no grant on it", *name, api.DescribeKey(from.key))
 	}
 	return nil, api.NewError(api.ErrNotFound, "allocation %.80q", *name)
 }
@@ -87,16 +91,18 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	}
 	var key *api.Key
 	if query.VisibleTo != "" {
-		key = s.GetKey(query.VisibleTo)
+		key = c.findEffectiveKey(s, query.VisibleTo)
 		if key == nil {
 			return nil, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked", query.VisibleTo)
 		}
 	}
-	return collectPage(scanAllocations(s, query, key), query.Limit, func(allocation api.Allocation) string { return allocation.Name }), nil
+	getName := func(allocation api.Allocation) string { return allocation.Name }
+	return collectPage(from.scanAllocations(s, query, key), query.Limit, getName), nil
 }
 
 // scanAllocations iterates over the matches of query that key, if not nil, may read. Only the listing of one group has data allocations.
-func scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) iter.Seq[api.Allocation] {
+// A grant on a prefix counts only for a gateway, because it works only through S3.
+func (from caller) scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) iter.Seq[api.Allocation] {
 	return func(yield func(api.Allocation) bool) {
 		visit := func(record *state.AllocationRecord) bool {
 			isMatch := record.Name > query.After && strings.HasPrefix(record.Name, query.Prefix) &&
@@ -106,7 +112,11 @@ func scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) i
 		var subset []*state.AllocationRecord
 		switch {
 		case key != nil && !key.Admin:
-			for _, grant := range key.Grants {
+			grants := key.Grants
+			if from.kind == gateways {
+				grants = slices.Concat(grants, key.PrefixGrants)
+			}
+			for _, grant := range grants {
 				if record := s.GetAllocationByID(grant.Allocation); record != nil {
 					subset = append(subset, record)
 				}
@@ -118,7 +128,7 @@ func scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) i
 			s.Allocations.AscendRange(state.NewAllocationPivot(max(query.After, query.Prefix)), state.NewAllocationPivot(query.Prefix+"\xff"), visit)
 		}
 		slices.SortFunc(subset, func(a, b *state.AllocationRecord) int { return strings.Compare(a.Name, b.Name) })
-		slices.Values(subset)(visit)
+		slices.Values(slices.Compact(subset))(visit)
 	}
 }
 

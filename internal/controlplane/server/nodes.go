@@ -53,7 +53,8 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	}
 	// An old state may lack the groups for which the node is indispensable, and a removal is final.
 	if err := etcdmember.ReadState(c.mirror, recovery.AssumeAbsence.CheckState); err != nil {
-		return err
+		return api.NewError(api.ErrUnavailable, "the controllers have heard too few nodes to know whether a group needs %s. "+
+			"Start the nodes that `ostraka status` names; use --force only if its disk is lost", name)
 	}
 	c.mirror.Mutex.RLock()
 	node, err := state.NewTransaction(c.mirror.State, nil).FindNode(name)

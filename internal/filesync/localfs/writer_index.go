@@ -16,7 +16,8 @@ type WriterIndex struct {
 	expiresAt time.Time
 }
 
-func (w *WriterIndex) hasWriter(path string) bool {
+// findWriter is FindWriter by a search. The result is unknown if the system lists no open files.
+func (w *WriterIndex) findWriter(path string) (isFound, isKnown bool) {
 	resolved, _ := ResolveDirectory(path)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -24,5 +25,5 @@ func (w *WriterIndex) hasWriter(path string) bool {
 		w.paths = listWritablePaths()
 		w.expiresAt = time.Now().Add(searchReuseFactor * time.Since(startedAt))
 	}
-	return w.paths[resolved]
+	return w.paths[resolved], w.paths != nil
 }

@@ -51,8 +51,11 @@ func (l *Local) HasSameStat(other *Local) bool {
 type Stored struct {
 	Path    string
 	Version uint64
-	ETag    string
-	Size    int64
+	// ContentID is equal only for equal content. An MD5 ETag is not: different files can have the same one.
+	ContentID string
+	// ETag and Digest are those of client.FileInfo.
+	ETag, Digest string
+	Size         int64
 	// Mode has the type, and if HasMode also the permissions.
 	Mode    fs.FileMode
 	HasMode bool
@@ -66,8 +69,8 @@ type Stored struct {
 type Base struct {
 	Local   Local
 	Version uint64
-	// ETag is empty if it is unknown.
-	ETag       string
+	// ContentID is that of Stored, or empty if it is unknown.
+	ContentID  string
 	StoredMode fs.FileMode
 }
 

@@ -31,6 +31,7 @@ func (n *Node) withEntry(allocation cluster.AllocationID, use func(*cacheEntry))
 		return false
 	}
 	use(entry)
+	n.endLongWork(entry)
 	n.unlockReplica(entry)
 	return true
 }
@@ -42,8 +43,8 @@ func (n *Node) retryInBackground(allocation cluster.AllocationID, isUsable func(
 		if entry == nil {
 			return false
 		}
-		isCached := a.tryLocked(entry, func() { use(entry.replica) })
-		n.unlockReplica(entry)
+		isCached := n.tryLocked(entry, a, func() { use(entry.replica) })
+		n.unlockAndYield(entry)
 		if isCached {
 			return true
 		}
@@ -86,9 +87,17 @@ func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch,
 
 // lockMemberOrIncoming is lockReplica, but also for a slot that the node has yet to take, or for which it has stopped.
 func (n *Node) lockMemberOrIncoming(allocation cluster.AllocationID, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
-	entry := n.cache.lockEntryIf(allocation, false)
+	waits := waitForLongWork
+	if a == inlineAttempt {
+		waits = 0
+	}
+	entry := n.cache.lockEntryAfter(allocation, waits)
 	if entry == nil {
 		return nil, wire.StatusNotReady
+	}
+	if entry.work != nil {
+		entry.mutex.Unlock()
+		return nil, statusDeferred
 	}
 	return n.loadOrUnlock(entry, epoch, a)
 }
@@ -98,7 +107,12 @@ func (n *Node) loadOrUnlock(entry *cacheEntry, epoch cluster.Epoch, a attempt) (
 	// The map is read under the lock, so a replica never returns to an older membership.
 	group := n.env.Directory.GetGroup(entry.allocation.Group)
 	if group == nil || group.Epoch < max(epoch, entry.allocation.CreationEpoch) {
+		// A lost group is deleted with its last allocation. The cached replica outlasts the clients' maps that still have the group.
+		isPurged := entry.replica != nil && entry.replica.IsPurged()
 		entry.mutex.Unlock()
+		if isPurged {
+			return nil, wire.StatusPurged
+		}
 		n.env.Directory.RequestRefresh()
 		return nil, wire.StatusNotReady
 	}
@@ -126,8 +140,14 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		if a < blockingAttempt {
 			return statusDeferred
 		}
+		n.beginLongWork(entry)
 		entry.replica = replica.LoadStoredReplica(n.store, entry.allocation, membership.Slot)
+		n.endLongWork(entry)
 	}
+	if entry.replica.IsPurged() {
+		return wire.StatusPurged
+	}
+	entry.replica.SetLongWorkHook(func() { n.beginLongWork(entry) })
 	entry.replica.SetTruncated(n.repairer.IsTruncated(entry.allocation))
 	// A parked read must not be answered from a replica that the new membership has erased.
 	for _, read := range entry.parkedReads {
@@ -138,6 +158,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		entry.replica.SetMembership(membership)
 	} else {
 		entry.runRewrite(func() { entry.replica.SetMembership(membership) })
+		n.endLongWork(entry)
 		n.repairer.ObserveSlotChange(entry.allocation)
 	}
 	entry.replica.RaisePromiseToEpoch(group.Epoch)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,9 +32,14 @@ type pendingRead struct {
 	deadline time.Duration
 }
 
+func (r *pendingRead) sendReply() {
+	r.responder.Reply(r.reply)
+	bufferpool.Release(r.reply.Fragment)
+}
+
 func (n *Node) finishParkedRead(entry *cacheEntry, read pendingRead) {
 	if n.finishRead(entry, read, inlineAttempt) {
-		read.responder.Reply(read.reply)
+		read.sendReply()
 	}
 }
 
@@ -50,7 +56,7 @@ func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isFin
 		read.reply.Log = new(entry.replica.GetReplyLog(read.arrivedAt, read.request.LogAge))
 	}
 	var err error
-	if a.tryLocked(entry, func() { err = entry.replica.FinishRead(read.request, read.reply) }) {
+	if n.tryLocked(entry, a, func() { err = entry.replica.FinishRead(read.request, read.reply) }) {
 		if err != nil {
 			n.repairer.ObserveReadFailure(entry.allocation, err)
 		}
@@ -95,7 +101,7 @@ func (n *Node) resumeRead(read pendingRead, a attempt) {
 	isFinished := n.finishRead(entry, read, a)
 	n.unlockReplica(entry)
 	if isFinished {
-		read.responder.Reply(read.reply)
+		read.sendReply()
 	}
 }
 
@@ -105,7 +111,7 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		return status
 	}
 	// A reader must not be able to commit a batch that a recovery would roll back.
-	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version &&
+	if request.Decided != nil && request.Decided.Version > entry.replica.GetHeader().GetDecided().Version &&
 		sender.HasCachedGrant(request.Allocation, wire.AccessWrite) {
 		n.commitWithoutWait(entry, *request.Decided)
 	}
@@ -117,6 +123,9 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 	}
 	if reply.Status == wire.StatusOK && request.GetAwaitedVersion(reply) > reply.Committed && len(entry.parkedReads) < maxParkedReads {
 		read.deadline = n.env.Clock.GetElapsed() + parkTimeout
+		if request.IsLongPoll {
+			read.deadline += wire.LongPollDuration - parkTimeout
+		}
 		entry.parkedReads = append(entry.parkedReads, read)
 		n.scheduleParkTimeout(entry)
 		n.unlockReplica(entry)
@@ -125,7 +134,7 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 	isFinished := n.finishRead(entry, read, inlineAttempt)
 	n.unlockReplica(entry)
 	if isFinished {
-		responder.Reply(reply)
+		read.sendReply()
 	}
 	return wire.StatusOK
 }
@@ -136,9 +145,11 @@ func (n *Node) scheduleParkTimeout(entry *cacheEntry) {
 		return
 	}
 	entry.isTimerPending = true
-	n.env.Clock.AfterFunc(entry.parkedReads[0].deadline-n.env.Clock.GetElapsed(), func() {
+	first := slices.MinFunc(entry.parkedReads, func(a, b pendingRead) int { return cmp.Compare(a.deadline, b.deadline) })
+	// A read that is parked later may be due before a long poll.
+	n.env.Clock.AfterFunc(min(first.deadline-n.env.Clock.GetElapsed(), parkTimeout), func() {
 		// An entry that was evicted meanwhile has no parked read, so nothing happens to it.
-		entry.mutex.Lock()
+		entry.lockExclusive()
 		entry.isTimerPending = false
 		n.answerParkedReads(entry)
 		n.scheduleParkTimeout(entry)
@@ -148,7 +159,7 @@ func (n *Node) scheduleParkTimeout(entry *cacheEntry) {
 
 // answerParkedReads answers those whose version is committed or whose deadline has passed.
 func (n *Node) answerParkedReads(entry *cacheEntry) {
-	committed, now := entry.replica.GetCommitted().Version, n.env.Clock.GetElapsed()
+	committed, now := entry.replica.GetHeader().GetDecided().Version, n.env.Clock.GetElapsed()
 	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read pendingRead) bool {
 		isDue := read.request.GetAwaitedVersion(read.reply) <= committed || read.deadline <= now
 		if isDue {
@@ -164,6 +175,7 @@ func (n *Node) serveInspect(request *wire.Inspect, responder Responder, a attemp
 		return status
 	}
 	reply := entry.replica.Inspect()
+	reply.IsLocked = reply.Status == wire.StatusOK && entry.replica.HasLockedSnapshot(n.env.Clock.GetWallTime().UnixNano())
 	n.unlockReplica(entry)
 	responder.Reply(reply)
 	return wire.StatusOK

@@ -40,10 +40,16 @@ func (c entryCache) offerEntry(item entry, hash keyHash) {
 	}
 }
 
-// removeEntry must be called for each key that a checkpoint changes, while its memtable still has it.
-func (c entryCache) removeEntry(key []byte, hash keyHash) {
+// updateEntry must be called for each entry that a checkpoint changes, while its memtable still has it.
+// A cached key stays cached, because it is likely to be read again. updateEntry copies the value.
+func (c entryCache) updateEntry(item entry, hash keyHash) {
 	slot := c.getSlot(hash)
-	if cached := slot.Load(); cached != nil && bytes.Equal(cached.key, key) {
+	cached := slot.Load()
+	switch {
+	case cached == nil || !bytes.Equal(cached.key, item.key):
+	case len(item.key)+len(item.value) > maxCachedEntrySize:
 		slot.Store(nil)
+	default:
+		slot.Store(&cachedEntry{entry: entry{cached.key, bytes.Clone(item.value)}})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/picoleta/ostraka/internal/base/resource"
 	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
@@ -77,10 +78,11 @@ func (l *commitLog) commitPending() {
 	if l.mustRotate(segmentSize) {
 		l.mutex.Unlock()
 		// The sample of the free space may be older than the write that filled the filesystem.
-		if isDiskFull(l.writer.prepareNextSegment()) {
-			segmentSize = fullFilesystemSegmentSize
-		}
+		err := l.writer.prepareNextSegment()
 		l.mutex.Lock()
+		if resource.IsExhausted(err) {
+			segmentSize, l.isRotationRequested = fullFilesystemSegmentSize, false
+		}
 	}
 	next := l.pending.getEnd()
 	if l.mustRotate(segmentSize) {

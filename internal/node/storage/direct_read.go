@@ -30,9 +30,13 @@ func (s *Store) readDirectOrEvict(key []byte, source location) (fragment []byte,
 		return nil, false
 	}
 	defer file.Close()
-	err = readDirect(file, fragment, source.address.getOffset())
+	lease := stored.device.queue.acquireLease(priorityScrub)
+	defer lease.release()
+	if err = readDirect(file, fragment, source.address.getOffset()); errors.Is(err, errors.ErrUnsupported) {
+		_, err = file.ReadAt(fragment, source.address.getOffset())
+	}
 	isIntact = err == nil && s.options.VerifyFragment(key, fragment)
-	if !isIntact && !errors.Is(err, errors.ErrUnsupported) {
+	if !isIntact {
 		evictCachedPages(file)
 	}
 	return fragment, isIntact

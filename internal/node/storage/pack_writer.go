@@ -11,6 +11,7 @@ type packWriter struct {
 	// source has the victims.
 	device, source *device
 	writer         *segmentWriter
+	priority       ioPriority
 	// pack is nil until its first fragment. Its file exists from the first flush.
 	pack  *segment
 	frame frame
@@ -48,7 +49,7 @@ func (p *packWriter) flushFrame() error {
 	}
 	p.source.forecast.recordProgress(int64(len(p.frame.data)), 0)
 	p.device.forecast.recordProgress(0, int64(len(p.frame.data)))
-	if err := p.writer.commitFrame(&p.frame); err != nil {
+	if err := p.commitFrame(); err != nil {
 		err = fmt.Errorf("write a pack at %v: %w", p.frame.address, err)
 		if isDeviceError(err) {
 			p.store.fail(err)
@@ -59,6 +60,12 @@ func (p *packWriter) flushFrame() error {
 		p.installMoves()
 	}
 	return nil
+}
+
+func (p *packWriter) commitFrame() error {
+	p.writer.lease = new(p.device.queue.acquireLease(p.priority))
+	defer p.writer.lease.release()
+	return p.writer.commitFrame(&p.frame)
 }
 
 // finishPack installs the moves to the bulk device, whose serial proves only the presence of whole packs.

@@ -28,7 +28,12 @@ func TestIdleStoreReclaimsMetadataRecords(t *testing.T) {
 }
 
 func TestBulkDataIsWrittenOnce(t *testing.T) {
-	const count, size = 20, 256 << 10
+	requireSingleWrites(t, 256<<10)
+	requireSingleWrites(t, largeValueSize)
+}
+
+func requireSingleWrites(t *testing.T, size int) {
+	const count = 20
 	var writeCount atomic.Int64
 	limits := manualLimits
 	limits.minSegmentSize = 1 << 20

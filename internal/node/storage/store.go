@@ -54,7 +54,10 @@ type Store struct {
 	checkpointer checkpointer
 	compactor    compactor
 	// isQuiet is true if the last maintenance interval had almost no writes.
-	isQuiet          atomic.Bool
+	isQuiet atomic.Bool
+	// hasNewReads is set by each read of a fragment. readTime, since processStart, is when the compactor last found it set.
+	hasNewReads      atomic.Bool
+	readTime         atomic.Int64
 	maintenanceTimer *time.Timer
 	closing          chan struct{}
 	background       sync.WaitGroup
@@ -91,7 +94,7 @@ func lockStore(path string, options Options) (*Store, error) {
 		cache:     make(entryCache, options.limits.cacheSlotCount),
 		closing:   make(chan struct{}),
 	}
-	s.main = &device{directory: d, quota: options.Capacity, incomingBytes: &s.space.memtableBytes}
+	s.main = &device{directory: d, quota: options.Capacity, incomingBytes: &s.space.memtableBytes, queue: deviceQueue{depths: flashDepths}}
 	s.devices = []*device{s.main}
 	s.memtableFrozen.L, s.logStall.store, s.indexStall.store = &s.mutex, s, s
 	return s, nil
@@ -198,6 +201,11 @@ func (s *Store) fail(err error) {
 // Write implements kv.Store. It blocks while the log or the checkpoint is too far
 // behind. Without mutations, it stores nothing and returns the position of the last write.
 func (s *Store) Write(mutations []kv.Mutation) kv.Position {
+	if s.isLargeWrite(mutations) {
+		if position, err := s.ingestWrite(mutations); err == nil {
+			return position
+		}
+	}
 	size := 0
 	for _, mutation := range mutations {
 		size += len(mutation.Key) + len(mutation.Value)

@@ -33,7 +33,8 @@ func TestRecoveryCompletesAtSixAndRollsBackBelow(t *testing.T) {
 			s := newScenario(t)
 			s.startWrite(allMembers[:holderCount], "x", "X")
 			partial := s.getMember(0).loadTail(t)[0]
-			s.crashMembers(allMembers)
+			// Three witnesses without the batch prove that the fast path has not decided it.
+			s.crashMembers(firstSeven)
 			s.completeWrite(allMembers)
 
 			requireConverged(s)

@@ -60,3 +60,42 @@ func TestDelayedLockRequestsNeitherUndoNorReviveALock(t *testing.T) {
 	r.commitChanges(makeLockChange(2, 2, exclusive), makeLockChange(2, 3), makeLockChange(1, 3, exclusive))
 	require.False(t, r.hasLease(1, 5))
 }
+
+func (r *testReplica) requestTurn(lease uint64, turn LockTurn, isExclusive bool) Status {
+	change := makeLockChange(lease, r.state.Head.Version+1, LockRange{IsExclusive: isExclusive})
+	change.Lock.Turn = turn
+	return r.commitOperation(r.newOperation(change)).Status
+}
+
+func TestReadyWaitersAreServedInOrder(t *testing.T) {
+	r := newTestReplica(t)
+	require.Equal(t, StatusOK, r.requestTurn(1, TurnRespected, false))
+	for _, lease := range []uint64{2, 3, 4} {
+		require.Equal(t, StatusOK, r.requestTurn(lease, TurnAwaited, true))
+		require.False(t, r.hasLease(lease, 1))
+	}
+	require.Equal(t, StatusLocked, r.requestTurn(2, TurnForced, true))
+	require.Equal(t, StatusOK, r.requestTurn(5, TurnRespected, false), "a holder may wait for this reader")
+	r.commitChanges(makeLockChange(1, 100), makeLockChange(5, 100))
+
+	require.Equal(t, StatusLocked, r.requestTurn(6, TurnRespected, false))
+	require.Equal(t, StatusLocked, r.requestTurn(3, TurnRespected, true))
+	require.Equal(t, StatusOK, r.requestTurn(2, TurnRespected, true))
+	r.commitChanges(makeLockChange(2, 100))
+	require.Equal(t, StatusOK, r.requestTurn(6, TurnIgnored, true))
+	r.commitChanges(makeLockChange(6, 100))
+	require.Equal(t, StatusLocked, r.requestTurn(4, TurnRespected, true))
+	require.Equal(t, StatusOK, r.requestTurn(4, TurnForced, true))
+	r.commitChanges(makeLockChange(4, 100))
+	require.Zero(t, r.countKeys(kv.SpaceUpload))
+}
+
+func TestPruneDeletesAbandonedLocks(t *testing.T) {
+	r := newTestReplica(t)
+	require.Equal(t, StatusOK, r.setLock(1, 1, LockRange{}))
+	for _, expectedCount := range []int{1, 0} {
+		r.time = r.state.Time + int64(abandonedLockLifetime)*2/3
+		r.commitChanges(Change{Kind: ChangePrune})
+		require.Equal(t, expectedCount, r.countKeys(kv.SpaceUpload))
+	}
+}

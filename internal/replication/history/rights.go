@@ -19,9 +19,10 @@ func (r Rights) Permits(operation *Operation) bool {
 	}
 	for index := range operation.Changes {
 		switch change := &operation.Changes[index]; change.Kind {
-		case ChangeSettings, ChangePrune, ChangeDeleteAllocation:
+		case ChangeSettings, ChangePrune, ChangeDeleteAllocation, ChangeSetMirror:
 			return false
-		case ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner, ChangeDeleteBlobs, ChangeCloseRange:
+		case ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner, ChangeDeleteBlobs, ChangeCloseRange,
+			ChangeSetDemand, ChangeRelocateBlob:
 			return false
 		case ChangeMaintainSnapshots, ChangeCreateSnapshot, ChangeDeleteSnapshot:
 			if !r.permitsSnapshotChange(change) {
@@ -33,7 +34,7 @@ func (r Rights) Permits(operation *Operation) bool {
 			}
 		}
 	}
-	return true
+	return !operation.hasMirrorCondition()
 }
 
 // permitsSnapshotChange lets a user create snapshots without a lock, and delete those of its own key.

@@ -60,6 +60,7 @@ type WriteRequest struct {
 	Operation          history.Operation
 	Payloads           [][]byte
 	ConfirmedEpoch     cluster.Epoch
+	AcceptChecks       AcceptChecks
 	BaseVersionFixed   bool
 	Timeout            time.Duration
 	Displaced          Home
@@ -82,6 +83,7 @@ func (m *WriteRequest) Code(c *codec.Codec) {
 	m.Operation.Code(c)
 	codec.LimitedSlice(c, &m.Payloads, uint64(len(m.Operation.Changes)), codeBytes)
 	codec.Uint(c, &m.ConfirmedEpoch)
+	m.AcceptChecks.Code(c)
 }
 
 // WriteHeader decodes only the start of a WriteRequest.
@@ -129,6 +131,9 @@ func CountBytes(values [][]byte) (byteCount int) {
 // ErrVersionBehind refuses a write, before any member sees it, because its KnownVersion may be stale.
 var ErrVersionBehind = errors.New("known version is far behind")
 
+// ErrClockUnknown refuses a write, before any member sees it, because its SentBefore is no time of this run of the home.
+var ErrClockUnknown = errors.New("write is not dated by the clock of its home")
+
 // writeErrors lists the errors of a WriteReply by code, starting at 1. Codes never change.
 // The first match counts, and the last element stands for any other error.
 var writeErrors = []error{
@@ -139,6 +144,7 @@ var writeErrors = []error{
 	ErrPermission,
 	ErrNoSpace,
 	ErrOverloaded,
+	ErrClockUnknown,
 	ErrUnavailable,
 }
 
@@ -159,6 +165,8 @@ type Attempt struct {
 	Holder Home
 	// HasUnresolvedCopy means that members may hold a copy of the operation that Result does not describe.
 	HasUnresolvedCopy bool
+	// IsConfirmed is the verdict on the AcceptChecks of an applied operation.
+	IsConfirmed bool
 }
 
 // WriteReply answers WriteRequest.
@@ -178,6 +186,7 @@ func (r *WriteReply) Code(c *codec.Codec) {
 	c.Bool(&r.IsCongested)
 	r.Holder.Code(c)
 	c.Bool(&r.HasUnresolvedCopy)
+	c.Bool(&r.IsConfirmed)
 	code := getErrorCode(r.Err)
 	codec.Uint(c, &code)
 	switch {

@@ -61,7 +61,10 @@ func (s *latencyStatistics) addOccupancy(isAlone bool) {
 	if isAlone {
 		sample = 0
 	}
-	s.sharedFraction.Store(fraction + (sample-fraction)/256)
+	// A settled average is only read, so all cores share its cache line.
+	if step := (sample - fraction) / 256; step != 0 {
+		s.sharedFraction.Store(fraction + step)
+	}
 }
 
 // isBusy reports whether most calls can share a system call. Calls that are

@@ -1,0 +1,3 @@
+package bufferpool
+
+const MinSize, MaxSize = minSize, maxSize
