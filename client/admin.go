@@ -31,8 +31,6 @@ type (
 	Gateway = cluster.Gateway
 	// NodeState is an operator's decision about a Node.
 	NodeState = cluster.NodeState
-	// Outage is the summary of a Status during the loss of many nodes.
-	Outage = api.Outage
 	// DomainCost is the effect of losing the failure domain Name: UnwritableAllocations and UnreadableAllocations.
 	DomainCost = api.DomainCost
 	// NodeID identifies a Node.

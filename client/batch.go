@@ -37,11 +37,6 @@ func (a *Allocation) NewBatch() *Batch {
 
 // Put reads body now, and uploads it unless it is small. If it fails, so does Commit.
 func (b *Batch) Put(ctx context.Context, path string, body io.Reader, options PutOptions) error {
-	return b.putWithETag(ctx, path, body, options, nil)
-}
-
-// putWithETag stores etag, unless it is nil, in place of the computed one.
-func (b *Batch) putWithETag(ctx context.Context, path string, body io.Reader, options PutOptions, etag *history.ETag) error {
 	if err := b.beginPut(); err != nil {
 		return b.allocation.wrapError("put", path, err)
 	}
@@ -52,9 +47,6 @@ func (b *Batch) putWithETag(ctx context.Context, path string, body io.Reader, op
 		stream := options.makeStream(ctx, call, body, assumeAllFreed)
 		prepared, err = call.PrepareBody(ctx, stream, b.refreshTracker(), b.reserveInline, options.makeAttributes)
 		prepared.TrimBuffer()
-	}
-	if etag != nil {
-		prepared.Content.ETag = *etag
 	}
 	err = b.allocation.wrapError("put", path, err)
 

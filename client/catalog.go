@@ -13,7 +13,6 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // AllocationInfo is an entry of the catalog.
@@ -33,7 +32,7 @@ func (c *Client) CreateAllocation(ctx context.Context, name string) (AllocationI
 		entry, err = c.getControl().CreateAllocation(ctx, name)
 	}
 	if err == nil {
-		err = c.getEngine().CompleteCreation(ctx, entry)
+		err = c.getEngine().SendNameToMembers(ctx, entry)
 	} else if errors.Is(err, api.ErrAlreadyExists) {
 		err = cmp.Or(c.getEngine().ConfirmName(ctx, name), err)
 	}
@@ -106,20 +105,13 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 	if err == nil {
 		_, err = call.CommitTo(ctx, entry.ID, &m)
 	}
-	isLost := false
-	if options.Force && c.Allocation(name).isBeyondRepair(ctx, entry.ID, err) {
-		isLost = errors.Is(err, wire.ErrUnavailable)
-		err = c.Allocation(name).checkNoSnapshotIsLocked(ctx, entry.ID)
-	}
-	if err != nil && !errors.Is(err, ErrAllocationNotFound) {
+	isLost := options.Force && c.Allocation(name).isBeyondRepair(ctx, entry.ID, err)
+	if err != nil && !errors.Is(err, ErrAllocationNotFound) && !isLost {
 		return err
 	}
 	if err := c.getControl().DeleteAllocation(ctx, entry); err != nil {
 		// The text alone is kept, because err would claim that nothing was applied.
 		return fmt.Errorf("%w: the files are deleted, but the name may remain: %s", ErrOutcomeUnknown, err.Error())
-	}
-	if isLost {
-		c.getEngine().AwaitPurge(ctx, entry.ID)
 	}
 	return nil
 }

@@ -37,8 +37,6 @@ func TestCluster(t *testing.T) {
 		"List":                    testList,
 		"History":                 testHistory,
 		"Log":                     testLog,
-		"LogOfAPath":              testLogOfAPath,
-		"MovePrefix":              testMovePrefix,
 		"Settings":                testSettings,
 		"RecreatedAllocation":     testRecreatedAllocation,
 		"Grants":                  testGrants,

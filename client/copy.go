@@ -133,23 +133,19 @@ func (a *Allocation) openIf(
 
 // putCopy keeps the source's ETag without computing an MD5, because file returns only verified data.
 func putCopy(ctx context.Context, call engine.Call, file *File, target string, options *CopyOptions) (CopyResult, error) {
-	attributes := file.info.Attributes
+	putOptions := PutOptions{Attributes: file.info.Attributes, Size: file.info.Size}
 	if options.ReplaceAttributes {
-		attributes = options.Attributes
+		putOptions.Attributes = options.Attributes
 	}
-	putOptions := makeCopyPutOptions(file.info.Size, attributes)
+	// The content is the same, so the attributes that describe it stay.
+	putOptions.BeforeCommit = func(content *Content) error {
+		maps.Copy(content.Attributes, putOptions.Attributes)
+		return nil
+	}
 	prepared, err := receiveBody(ctx, call, target, file, &putOptions, findFileSize(target))
 	if err != nil {
 		return CopyResult{}, err
 	}
 	prepared.Content.ETag = file.read.Answer.File.ETag
 	return commitPut(ctx, call, target, options.Target, &prepared)
-}
-
-// makeCopyPutOptions also keeps the attributes that describe the content, because that is the same.
-func makeCopyPutOptions(size int64, attributes map[string]string) PutOptions {
-	return PutOptions{Attributes: attributes, Size: size, BeforeCommit: func(content *Content) error {
-		maps.Copy(content.Attributes, attributes)
-		return nil
-	}}
 }

@@ -42,11 +42,9 @@ func testCopy(t *testing.T, f *clienttest.Fixture) {
 			require.ErrorIs(t, err, client.ErrConditionFailed)
 			_, err = f.Delete(ctx, "source", client.DeleteOptions{})
 			require.NoError(t, err)
-			digest, err := client.ComputeDigest(bytes.NewReader(content))
-			require.NoError(t, err)
 			expected := client.FileInfo{
 				Path: path, Size: int64(size), Version: result.Version, ETag: source.ETag, ModTime: result.ModTime, Attributes: attributes,
-				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: result.ModTime, Digest: digest,
+				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: result.ModTime,
 			}
 			require.Equal(t, expected, target.RequireFile(path, content))
 			_, err = copyFile(client.CopyOptions{})

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -24,31 +23,6 @@ func (a *Allocation) isBeyondRepair(ctx context.Context, id cluster.AllocationID
 	}
 	inspection, err := a.inspectGroup(ctx, id)
 	return err == nil && isDivergent(inspection.Members)
-}
-
-// checkNoSnapshotIsLocked replaces the check of a final batch that cannot be committed. WriteQuorum members have each acknowledged
-// lock, so its absence takes the answers of more voters than lack it, or of every member that is not removed.
-func (a *Allocation) checkNoSnapshotIsLocked(ctx context.Context, id cluster.AllocationID) error {
-	inspection, err := a.inspectGroup(ctx, id)
-	if err != nil {
-		return err
-	}
-	if inspection.isLocked {
-		return ErrSnapshotLocked
-	}
-	voterCount, clusterMap := 0, a.getEngine().GetControl().GetMap()
-	var silentNames []string
-	for slot, member := range inspection.Members {
-		if member.State == memberVoting {
-			voterCount++
-		} else if member.State == memberDown && !clusterMap.IsRemoved(inspection.group.Members[slot].Node) {
-			silentNames = append(silentNames, member.Node)
-		}
-	}
-	if len(silentNames) > 0 && voterCount <= cluster.MemberCount-cluster.WriteQuorum {
-		return fmt.Errorf("%w: members %v do not answer, and may have a locked snapshot; start or remove them", ErrUnavailable, silentNames)
-	}
-	return nil
 }
 
 // countResponsiveMembers uses the transport's estimates, and so does not wait.

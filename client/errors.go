@@ -60,12 +60,6 @@ var (
 	ErrSnapshotLocked = engine.ErrSnapshotLocked
 	// ErrReadOnly is an ErrPermission caused by Settings.ReadOnly.
 	ErrReadOnly = engine.ErrReadOnly
-	// ErrMirrorTarget is the ErrReadOnly of an allocation that a Mirror writes.
-	ErrMirrorTarget = engine.ErrMirrorTarget
-	// ErrMirrorEnded is an ErrConflict: the Mirror may no longer write its target.
-	ErrMirrorEnded = engine.ErrMirrorEnded
-	// ErrMirrorIncomplete is an ErrConflict of Promote.
-	ErrMirrorIncomplete = engine.ErrMirrorIncomplete
 )
 
 // The causes that are specific to multipart uploads. Each also matches its class.

@@ -56,21 +56,7 @@ func (f *File) wrapDownloadError(err error) error {
 	if isSuperseded := errors.Is(statErr, ErrNotFound) || (statErr == nil && current.Version != f.info.Version); !isSuperseded {
 		return err
 	}
-	if f.allocation.getHandle().GetPinnedVersion() == nil {
-		return f.wrapError(supersededContentError{})
-	}
 	return f.wrapError(ErrVersionPruned)
-}
-
-// supersededContentError is no ErrNotFound, because the caller named no version, and the path may have a newer file.
-type supersededContentError struct{}
-
-func (supersededContentError) Error() string {
-	return "unavailable: the content was superseded and pruned during the read"
-}
-
-func (supersededContentError) Is(target error) bool {
-	return target == ErrUnavailable || target == ErrVersionPruned
 }
 
 // clipRange returns the part of length that is readable.
@@ -141,7 +127,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 	return offset, nil
 }
 
-// ReadAt implements io.ReaderAt. It fetches only the 8 KiB pieces that cover the range.
+// ReadAt implements io.ReaderAt. It fetches only the 256 KiB fragments that cover the range.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
 	output := sliceWriter(buffer)
 	readCount, err := f.WriteRangeTo(&output, offset, int64(len(buffer)))

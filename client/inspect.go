@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,17 +63,12 @@ func (a *Allocation) Inspect(ctx context.Context) (Inspection, error) {
 			if err := a.getEngine().GetControl().LoadGroupOf(ctx, location.ID); err != nil {
 				return err
 			}
-			if a.getEngine().GetControl().GetGroup(location.ID.Group) == nil {
-				// An admin has deleted the lost data group.
-				return nil
-			}
 			data, err := a.inspectGroup(ctx, location.ID)
 			inspected.DataGroups[index] = DataGroupReport{Group: uint32(location.ID.Group), Members: data.Members}
 			return err
 		})
 	}
 	err = cmp.Or(err, inspections.Wait())
-	inspected.DataGroups = slices.DeleteFunc(inspected.DataGroups, func(report DataGroupReport) bool { return report.Group == 0 })
 	return inspected.Inspection, a.wrapError("inspect", "", err)
 }
 
@@ -91,8 +85,6 @@ type inspectedGroup struct {
 	group *cluster.Group
 	// locations is the longest list that a member has reported.
 	locations []history.Location
-	// isLocked means that some member has a locked snapshot.
-	isLocked bool
 }
 
 func (a *Allocation) inspectMembers(ctx context.Context) (inspectedGroup, error) {
@@ -177,7 +169,6 @@ func (g *inspectedGroup) collectReports(ctx context.Context, replies <-chan *mem
 				}
 			}
 			members[received.slot] = makeMemberReport(members[received.slot].Node, received)
-			g.isLocked = g.isLocked || (received.err == nil && received.reply.IsLocked)
 			if received.err == nil && len(received.reply.Locations) > len(g.locations) {
 				g.locations = received.reply.Locations
 			}

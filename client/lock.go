@@ -117,7 +117,7 @@ func (a *Allocation) ListLocks(ctx context.Context) iter.Seq2[LockInfo, error] {
 			}
 			for _, lock := range answer.Locks {
 				for _, locked := range lock.Ranges {
-					if lock.Turn != history.TurnAwaited && !yield(makeLockInfo(&lock, locked, names.findName(ctx, lock.Author)), nil) {
+					if !yield(makeLockInfo(&lock, locked, names.findName(ctx, lock.Author)), nil) {
 						return
 					}
 				}

@@ -27,16 +27,6 @@ type LogRecord struct {
 	Operations []LogOperation `json:"operations"`
 }
 
-// HasOnlyLocks reports whether the record does nothing but take, renew or release locks.
-func (r *LogRecord) HasOnlyLocks() bool {
-	for _, operation := range r.Operations {
-		if len(operation.Changes) != 1 || operation.Changes[0].Kind != history.ChangeSetLock.String() {
-			return false
-		}
-	}
-	return len(r.Operations) > 0 && len(r.RolledBack) == 0
-}
-
 // LogOperation is one atomic write within a batch.
 type LogOperation struct {
 	// Author is an access key's ID, or the name of a cluster process.
@@ -86,7 +76,11 @@ func (a *Allocation) Log(ctx context.Context) iter.Seq2[LogRecord, error] {
 				return
 			}
 			for index := range answer.Log {
-				if !yield(makeLogRecord(ctx, &answer.Log[index], &names), nil) {
+				record := makeLogRecord(&answer.Log[index])
+				for index := range record.Operations {
+					record.Operations[index].AuthorName = names.findName(ctx, record.Operations[index].Author)
+				}
+				if !yield(record, nil) {
 					return
 				}
 				query.AtVersion, query.Version = true, answer.Log[index].Batch.Version-1
@@ -107,7 +101,7 @@ func (a *Allocation) checkVersionIsReadable(ctx context.Context, version uint64)
 	return err
 }
 
-func makeLogRecord(ctx context.Context, entry *history.LogEntry, names *authorNames) LogRecord {
+func makeLogRecord(entry *history.LogEntry) LogRecord {
 	batch := &entry.Batch
 	record := LogRecord{
 		Version: batch.Version, Hash: entry.Hash.String(), ParentHash: batch.Parent.String(),
@@ -117,9 +111,7 @@ func makeLogRecord(ctx context.Context, entry *history.LogEntry, names *authorNa
 		record.RolledBack = append(record.RolledBack, id.String())
 	}
 	for index := range min(len(batch.Operations), len(entry.Results)) {
-		operation := makeLogOperation(&batch.Operations[index], &entry.Results[index])
-		operation.AuthorName = names.findName(ctx, operation.Author)
-		record.Operations = append(record.Operations, operation)
+		record.Operations = append(record.Operations, makeLogOperation(&batch.Operations[index], &entry.Results[index]))
 	}
 	return record
 }

@@ -115,8 +115,7 @@ type CopyPartOptions struct {
 	Offset, Length int64
 }
 
-// CopyPart sets a part to a range of a file. It moves data between allocations, and for a range below 5 MiB of a larger file.
-// It may also do so once the upload shares 20,000 extents.
+// CopyPart sets a part to a range of a file. It moves data between allocations, and may do so once the upload shares 20,000 extents.
 // The part's ETag identifies the range, but need not be its MD5.
 func (u *Upload) CopyPart(
 	ctx context.Context, number int, sourceAllocation *Allocation, source string, options CopyPartOptions,

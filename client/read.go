@@ -21,9 +21,6 @@ type FileInfo struct {
 	Version uint64 `json:"version"`
 	// ETag has no quotation marks. It is the content's MD5 in hexadecimal, unless it ends with "-N".
 	ETag string `json:"etag"`
-	// Digest is collision-resistant, unlike ETag: files with the same one have the same content. It is empty if the writer computed none.
-	// For a file that was stored in one piece, it is the result of ComputeDigest.
-	Digest string `json:"digest,omitempty"`
 	// ModTime is when the path last changed.
 	ModTime    time.Time         `json:"mod_time"`
 	Attributes map[string]string `json:"attributes,omitempty"`
@@ -36,7 +33,7 @@ type FileInfo struct {
 
 func makeFileInfo(path string, file *history.File) FileInfo {
 	return FileInfo{
-		Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(), Digest: formatDigest(file.Digest),
+		Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(),
 		ModTime: time.Unix(0, file.Time).UTC(), Attributes: engine.DecodeAttributes(file.Attributes),
 		FileID: file.ID, ContentVersion: file.ContentVersion, ContentTime: time.Unix(0, file.ContentTime).UTC(),
 	}
@@ -57,8 +54,7 @@ func statFile(ctx context.Context, call engine.Call, path string) (FileInfo, err
 }
 
 // Open returns the current version of a file. Later writes do not change what it reads, as long as the
-// allocation retains that version. A file of up to 1.5 MiB usually arrives in the same round trip.
-// ctx governs all reads of the File.
+// allocation retains that version. A small file arrives in the same round trip. ctx governs all reads of the File.
 func (a *Allocation) Open(ctx context.Context, path string) (*File, error) {
 	return a.OpenRange(ctx, path, 0, MaxFileSize)
 }
@@ -74,8 +70,7 @@ func (a *Allocation) openRange(ctx context.Context, call engine.Call, path strin
 	query := history.Query{
 		Kind: history.QueryFile, Path: path, HasRange: offset != 0 || length < MaxFileSize, Offset: offset, Length: length,
 	}
-	options := coordinator.ReadOptions{Query: query, WithData: true, WithStripe: true}
-	result, err := call.WithHandle(a.getHandle()).Read(ctx, AccessRead, options)
+	result, err := call.WithHandle(a.getHandle()).Read(ctx, AccessRead, coordinator.ReadOptions{Query: query, WithData: true})
 	if err == nil {
 		err = engine.ConvertStatus(result.Answer.Status)
 	}

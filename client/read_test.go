@@ -33,12 +33,10 @@ func testRoundTrip(t *testing.T, f *clienttest.Fixture) {
 			} else {
 				require.Regexp(t, "^[0-9a-f]{32}-1$", result.ETag)
 			}
-			digest, err := client.ComputeDigest(bytes.NewReader(content))
-			require.NoError(t, err)
 			info := f.RequireFile(path, content)
 			require.Equal(t, client.FileInfo{
 				Path: path, Size: int64(size), Version: result.Version, ETag: result.ETag, ModTime: info.ModTime, Attributes: attributes,
-				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: info.ModTime, Digest: digest,
+				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: info.ModTime,
 			}, info)
 
 			inPlace := client.PutOptions{Condition: client.Condition{IfFileID: info.FileID, IfContentVersion: info.ContentVersion}}

@@ -8,7 +8,7 @@ import (
 )
 
 // BackUpControllers replaces the file at path, atomically, with a consistent copy of the controllers' state. Only its
-// owner can read the file, and the secrets of keys in it are encrypted. A file from before a recovery of the controllers, or with
+// owner can read the file, because it has the secret of every key. A file from before a recovery of the controllers, or with
 // other content, is kept as PATH.until-TIME. This and the next three methods need an admin key.
 func (c *Client) BackUpControllers(ctx context.Context, path string) error {
 	content, err := c.getControl().FetchBackup(ctx)

@@ -12,16 +12,16 @@ import (
 const UnlimitedRetention time.Duration = math.MaxInt64
 
 // Placement says whether an allocation stores the content of its large files in other groups than its own. The zero value acts as
-// PlacementAuto.
+// PlacementSingle.
 type Placement = history.Placement
 
 // The values of SettingsUpdate.Placement.
 const (
-	// PlacementSingle keeps content on the allocation's own 10 nodes, and returns current files there.
+	// PlacementSingle keeps new content on the allocation's own 10 nodes.
 	PlacementSingle = history.PlacementSingle
-	// PlacementAuto spreads new content once the allocation takes 2% of a member, keeps its members busy, or finds them full.
+	// PlacementAuto spreads new content once the allocation takes 2% of a member, or a member lacks space.
 	PlacementAuto = history.PlacementAuto
-	// PlacementSpread spreads new and existing content at any size.
+	// PlacementSpread spreads new content at any size.
 	PlacementSpread = history.PlacementSpread
 )
 
@@ -70,8 +70,6 @@ type Summary struct {
 	// SpreadByteCount is the part of StoredByteCount that other groups store.
 	SpreadByteCount int64    `json:"spread_bytes,omitempty"`
 	Settings        Settings `json:"settings"`
-	// Mirror is nil unless the allocation is or was the target of one.
-	Mirror *MirrorStatus `json:"mirror,omitempty"`
 }
 
 // GetSummary returns the allocation's version, usage and settings.
@@ -93,7 +91,7 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 	return Summary{
 		Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes,
 		UploadByteCount: state.UploadBytes, StoredByteCount: usage.GetTotalBytes(), RetainedByteCount: usage.RetainedBytes,
-		SpreadByteCount: state.Usage.RemoteBytes, Settings: settings, Mirror: makeMirrorStatus(&state.Mirror),
+		SpreadByteCount: usage.RemoteBytes, Settings: settings,
 	}, nil
 }
 

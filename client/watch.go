@@ -2,10 +2,24 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"strings"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	// The pause between two reads of a watch doubles while there is no new version.
+	minWatchInterval = 10 * time.Millisecond
+	maxWatchInterval = 250 * time.Millisecond
+	// watchTimeout is how long a watch waits for a quorum: in effect, until its context ends.
+	watchTimeout = 100 * 365 * 24 * time.Hour
 )
 
 // Event is one committed change of a file or of a prefix.
@@ -28,21 +42,94 @@ type Event struct {
 // once a version that it needs is older than the retention. GetVersion returns the sinceVersion that omits all earlier changes.
 func (a *Allocation) Watch(ctx context.Context, prefix string, sinceVersion uint64) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		watcher, err := a.getHandle().NewWatcher(ctx, prefix, sinceVersion)
+		w := watcher{handle: a.getHandle(), version: sinceVersion}
+		err := w.resolveAllocation(ctx)
 		for err == nil {
-			var events []history.Event
-			events, err = watcher.WaitForEvents(ctx)
-			for index, stored := range events {
-				event := Event{
-					Version: stored.Version, Time: time.Unix(0, stored.Time).UTC(), Author: stored.Author,
-					Kind: stored.Kind.String(), Path: stored.Path, Source: stored.Source,
-					IsLastOfVersion: index+1 == len(events) || events[index+1].Version != stored.Version,
-				}
-				if !yield(event, nil) {
-					return
+			var entries []history.LogEntry
+			entries, err = w.waitForBatches(ctx)
+			for index := range entries {
+				for _, event := range listEvents(&entries[index], prefix) {
+					if !yield(event, nil) {
+						return
+					}
 				}
 			}
 		}
 		yield(Event{}, a.wrapError("watch", prefix, err))
 	}
+}
+
+// watcher follows the log of one allocation. It keeps the ID, because a later allocation with the same name has other versions.
+type watcher struct {
+	handle     *engine.Handle
+	allocation cluster.AllocationID
+	// version is the last one that was read.
+	version  uint64
+	interval time.Duration
+}
+
+func (w *watcher) resolveAllocation(ctx context.Context) error {
+	options := coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}}
+	return engine.RepeatWhileUnavailable(ctx, watchTimeout, func() error {
+		result, err := w.handle.BeginCall().Read(ctx, AccessRead, options)
+		if w.allocation = result.GetAllocation(); err == nil && w.version > result.Answer.Version {
+			return engine.MakeInvalidError("version %d does not exist yet; the latest is %d", w.version, result.Answer.Version)
+		}
+		return err
+	})
+}
+
+// waitForBatches returns the next committed batches.
+func (w *watcher) waitForBatches(ctx context.Context) ([]history.LogEntry, error) {
+	query := history.Query{Kind: history.QueryLog, AtVersion: true, Version: w.version + 1, Limit: logPageSize}
+	for wait.Sleep(ctx, w.interval) {
+		result, err := w.handle.ReadWithRetries(ctx, w.allocation, coordinator.ReadOptions{Query: query}, watchTimeout)
+		if err != nil {
+			return nil, err
+		}
+		entries := result.Answer.Log
+		if len(entries) == 0 {
+			w.interval = min(max(2*w.interval, minWatchInterval), maxWatchInterval)
+			continue
+		}
+		if firstVersion := entries[0].Batch.Version; firstVersion != query.Version {
+			return nil, fmt.Errorf("%w, or than the key's grant: the changes after version %d are needed, and those after %d are available",
+				ErrVersionPruned, w.version, firstVersion-1)
+		}
+		if w.version, w.interval = entries[len(entries)-1].Batch.Version, minWatchInterval; result.Answer.Truncated {
+			w.interval = 0
+		}
+		return entries, nil
+	}
+	return nil, ctx.Err()
+}
+
+func listEvents(entry *history.LogEntry, prefix string) (events []Event) {
+	for index, result := range entry.Results {
+		if result.Status != history.StatusOK || result.Duplicate || result.FileCount == 0 {
+			continue
+		}
+		operation := &entry.Batch.Operations[index]
+		for changeIndex := range operation.Changes {
+			if change := &operation.Changes[changeIndex]; mayWritePrefix(change, prefix) {
+				events = append(events, Event{
+					Version: entry.Batch.Version, Time: time.Unix(0, entry.Time).UTC(), Author: operation.Author,
+					Kind: change.Kind.String(), Path: change.Path, Source: change.Source,
+				})
+			}
+		}
+	}
+	if len(events) > 0 {
+		events[len(events)-1].IsLastOfVersion = true
+	}
+	return events
+}
+
+func mayWritePrefix(change *history.Change, prefix string) bool {
+	for path := range change.ListWrittenPaths {
+		if strings.HasPrefix(path, prefix) || (change.Kind.IsPrefix() && strings.HasPrefix(prefix, path)) {
+			return true
+		}
+	}
+	return false
 }

@@ -26,26 +26,13 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [recovery-congestion](recovery-congestion.md) | A window for each group limits recoveries | Current |
 | [collection](collection.md) | Committed prunes free space, by ages in uptime | Superseded in part by [pruning.md](pruning.md), for the conditions of a prune and the ages of versions |
 | [access](access.md) | A grant reaches back to the version at which it was given | Current |
-| [roles-and-prefix-grants](roles-and-prefix-grants.md) | The controllers combine roles, and each process checks prefixes and expiry | Current |
-| [audit-log](audit-log.md) | Each process records its own part of a request, and the search merges the records | Current |
-| [encrypted-secrets](encrypted-secrets.md) | The secrets of keys are encrypted between the controllers' state and etcd | Current |
 | [format-3](format-3.md) | Stored types have tagged fields, and files have identities | Current |
 | [conflict-rule](conflict-rule.md) | Members decide each conflict from exact evidence | Current |
 | [old-disks](old-disks.md) | A restarted member's lack of a batch is no evidence | Current |
 | [pruning](pruning.md) | A prune needs a deletion, or 8 fragments of the successor | Current |
 | [snapshots](snapshots.md) | A snapshot is a pin that prunes respect, and its deletion waits for the retention | Current |
-| [object-versions](object-versions.md) | Noncurrent object versions had their own keys and references | Withdrawn |
 | [data-allocations](data-allocations.md) | A large allocation stores content in other groups | Current |
 | [wide-batches](wide-batches.md) | Each member gets two fragments of a small file, so eight accepts decide | Current |
-| [decodable-batches](decodable-batches.md) | A recovery keeps every unrefuted batch that it can decode | Current |
-| [diff-and-path-log](diff-and-path-log.md) | A diff and a path's log that cost what changed | Current |
-| [large-renames](large-renames.md) | Large renames beside other allocations | Current |
-| [network-delay](network-delay.md) | Network delay for benchmarks | Current |
-| [piece-checksums](piece-checksums.md) | Ranges, and the choice of members for an open | Current |
-| [small-operations](small-operations.md) | The CPU time of small saves and opens | Current |
-| [regression-of-small-saves](regression-of-small-saves.md) | Extra fragments cause no compaction and no tombstones | Current |
-| [accepts-above-a-gap](accepts-above-a-gap.md) | A straggler accepts above its gap | Current |
-| [extra-request-budget](extra-request-budget.md) | One budget for requests that only lateness causes | Current |
 
 ## Engine and transport
 
@@ -62,11 +49,6 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [wake-ups](wake-ups.md) | A lone message is written without a hand-off | Current |
 | [paused-node](paused-node.md) | What a paused node and a new connection cost | Current |
 | [admission](admission.md) | Requests are admitted by their queueing delay, fairly by allocation and key | Current |
-| [call-deadline](call-deadline.md) | One deadline for all steps of a call | Current |
-| [ranked-homes](ranked-homes.md) | A rank breaks ties between contending homes | Current |
-| [frames-in-two-rounds](frames-in-two-rounds.md) | Frames in two rounds | Current |
-| [space-of-deletions](space-of-deletions.md) | Members purge a lost allocation, and full members vote above a gap | Current |
-| [relocation](relocation.md) | Relocation, and spreading by default | Current |
 
 ## Nodes
 
@@ -87,7 +69,6 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [stragglers-in-a-quorum](stragglers-in-a-quorum.md) | Why writes stall when stragglers become part of the quorum | Current |
 | [compaction](compaction.md) | Compaction goes by cost and benefit, and writes slow before they are refused | Current |
 | [two-devices](two-devices.md) | A node keeps large fragments on a second device | Current |
-| [hard-disks](hard-disks.md) | Rebuilds and opens on hard disks | Current |
 
 ## Control plane
 
@@ -107,9 +88,6 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [control-changes-on-nodes](control-changes-on-nodes.md) | Nodes sync keys, grants and the pause of repair | Current |
 | [status-evidence](status-evidence.md) | The status asserts only what it has measured | Current |
 | [placement-by-bytes](placement-by-bytes.md) | Slots are placed and balanced by bytes | Current |
-| [recorders-and-verifiers](recorders-and-verifiers.md) | The recorders of a change intersect the verifiers of a state | Current |
-| [client-maps](client-maps.md) | Partial maps, and creations in a large cluster | Current |
-| [outage-summary](outage-summary.md) | The status of a large outage | Current |
 
 ## Interfaces
 
@@ -125,11 +103,6 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [working-copy-record](working-copy-record.md) | A working copy contains its record, its intents and a trash | Current |
 | [s3-calls](s3-calls.md) | One S3 call is one write, from its arrival in the kernel | Current |
 | [mount](mount.md) | The mount, with its conflicts, range writes and locks | Current |
-| [directory-locks](directory-locks.md) | Locks of directories are local | Current |
-| [open-file-pins](open-file-pins.md) | Pins for open files | Current |
-| [lock-fairness](lock-fairness.md) | Fair locks, dead records and renewals | Current |
-| [mirror](mirror.md) | Mirrors and promotions | Current |
-| [watch](watch.md) | Watches by long polls | Current |
 
 ## Tests and reviews
 
@@ -150,7 +123,6 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [design-review](design-review.md) | A review of the design before 0.1.0 | Record |
 | [newcomer](newcomer.md) | Following the docs as a first-time user | Record |
 | [independent-test-control-changes](independent-test-control-changes.md) | An attempt to lose changes of keys | Current |
-| [independent-test-access](independent-test-access.md) | A check of grants on prefixes, roles, expiry and the audit log with real clients | Current |
 | [independent-test-conflicts](independent-test-conflicts.md) | An attempt to break the conflict rule and the upgrade to format 3 | Current |
 | [independent-test-s3-calls](independent-test-s3-calls.md) | An attempt to apply an S3 call twice or late | Current |
 | [independent-test-working-copies](independent-test-working-copies.md) | An attempt to make working copies lose files | Current |
@@ -160,13 +132,6 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
 | [independent-test-placement](independent-test-placement.md) | An attempt to make a recovery of the controllers lose data | Current |
 | [independent-test-snapshots](independent-test-snapshots.md) | An attempt to break snapshots and watches | Current |
-| [independent-test-recovery](independent-test-recovery.md) | Random disasters of the controllers on real processes | Current |
-| [independent-test-mirror](independent-test-mirror.md) | Independent test of large renames, mirrors and watches | Current |
-| [independent-test-spreading](independent-test-spreading.md) | Independent test of data allocations and relocation | Current |
-| [independent-test-gaps](independent-test-gaps.md) | Independent test of accepts above a gap | Current |
-| [independent-test-wide-batches](independent-test-wide-batches.md) | Independent test of wide batches, frames and gaps on real processes | Record |
-| [independent-test-release](independent-test-release.md) | Independent test of all promises of 0.2.0, and its six bugs | Record |
-| [upgrade-checks](upgrade-checks.md) | Upgrades of three earlier builds under load, and the manual as a newcomer follows it | Record |
 
 ## Measurements
 
@@ -177,7 +142,4 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [roofline](roofline.md) | The limits of one machine | Record |
 | [throughput](throughput.md) | Throughput on one machine | Record |
 | [tail-latency](tail-latency.md) | Tail latency on many machines | Record |
-| [many-machines](many-machines.md) | Power loss, the tail and the bandwidth of 0.2.0 on separate machines | Record |
-| [figures-of-0.1.0](figures-of-0.1.0.md) | Figures of release 0.1.0 that were not measured again | Record |
 | [cost-of-format-3](cost-of-format-3.md) | What format 3 and the rules against losses cost | Record |
-| [mount-speed](mount-speed.md) | The speed of the mount | Current |

@@ -44,4 +44,4 @@ Now a member that refuses such a batch runs the recovery itself, 20 ms later for
 ## The audit log
 
 It hangs on the route table: every write that an admin or a joining process may call is logged, so a new endpoint cannot be forgotten.
-Fields are listed by type, because logging the request's JSON would print secrets. [audit-log.md](audit-log.md) has the later record of reads and writes.
+Fields are listed by type, because logging the request's JSON would print secrets.

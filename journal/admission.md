@@ -73,18 +73,3 @@ So one bucket's peak through one gateway falls by a quarter, to twice the burst 
 
 The last one first also replaced the connection to a server whose handler hangs, which then never counted as down. A progress notice now tells the two apart.
 Bulk connections are excluded, because their servers stop reading on purpose. An admission without a wait costs 6 allocations.
-
-## Later changes
-
-**A bucket can have 512 writes** on a gateway with at least four cores. In alternating runs, 500 connections made 26,100, 25,500 and 27,900 saves/s, against 20,200, 18,700 and 19,900 with 256.
-
-**The queues were not why another key's p99 rose in a burst.** With 3 ms for each round trip, 10,000 saves/s keep over 1 MiB pending, which counted as [congestion](contention.md). Origins then staged files from 24 KiB.
-That added rounds for every key, and one node got 1,160 `Stage`s and 1,160 `CheckStripes` beside 6,500 `Accept`s. A home now reports congestion only if its kernel has those bytes in transit, or from 6 MiB.
-In windows of 0.5 s on a shared machine, another key's p99 rose from 14 ms to between 26 and 29 before the change, and from between 15 and 19 to between 20 and 26 after it (one run each). The rest is the second round of narrow batches.
-Other allocations stayed at 13 to 15 ms, apart from one window of 21. With the nodes' input limited to 170 MB/s by `tc`, origins still staged.
-
-**On a slower, idle VM both goals are still missed,** and 9d44eb3 does as well: in three alternating runs, another key's p99 rose 3.7, 3.1 and 2.0 times against 3.7, 2.4 and 2.9, and other allocations' 3.1, 2.4 and 2.1 times against 2.8, 2.3 and 2.4.
-The burst's own p99 was 94, 70 and 97 ms against 67, 62 and 56. The probable cause is that the burst and its generators saturate that VM's cores. It was not profiled, and the limit of 512 was not measured by itself there.
-
-**An urgent catch-up** now charges each page but the last to the repair throttle, and waits up to 10 ms for it. A member cannot tell whether a quorum needs it, and a fully throttled one would never reach a busy allocation's head.
-Its effect on other allocations was not measured; a test in virtual time bounds the delay.

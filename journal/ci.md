@@ -145,20 +145,3 @@ Two samples of `/proc/PID/task/*/schedstat`, with all three kinds of cluster run
 | The fault test, each in its own session | 2.2 s; 2.1 s |
 
 The injector now starts each process in its own session. No limit, workload or seed changed.
-
-## The instrumented fault test runs after the other clusters
-
-Two complete runs failed only in `test/faults` with `-race`, each with a timeout (P6) and no wrong answer. Both had a cause in the product:
-[prunes under the lock](bugs/prunes-stall-members.md), and [ballots that slow rounds lose](bugs/slow-rounds-lose-ballots.md).
-But in the second, the cluster served about 130 operations a second from its start, because about a dozen instrumented clusters shared 32 cores.
-One such fault cluster needs about 7. With 4, the test failed both before and after the first of those fixes.
-
-| Option | Result |
-|---|---|
-| Longer limits, or a lower rate | Not tried: it would be another test |
-| No `-race` for this package | Not tried: only it runs repair, recovery and the router together under the detector |
-| **Run it after the other clusters, two at a time on 32 cores** | At least 48% of the CPU stayed idle. The package took 156 s instead of 214 to 319 s, and package `test` 535 s instead of 641 s |
-
-The whole run took 1,372 s instead of 1,316 s (one run each, with more tests in the later one). No limit, workload or seed changed.
-The cost is that CI no longer starves these clusters by accident, which is how it found both bugs. The simulator now has slow rounds, and a prune's reads are counted by a test.
-Without `-race` the package still runs beside the others: at load averages of 80 to 360, its longest operation with a quorum took 1.3 s.

@@ -33,7 +33,7 @@ On ten real nodes, `ostraka bench` overwrote files of 256 KiB, with Zipf 0.99 an
 | 1 GiB | 85% | 18,067, at 100 a second | 0 | Not measured | 9.2 |
 | 256 MiB | 80% | 7,266, at 40 a second | 0 | 3.7: log 1.06, packs 2.36, index 0.28 | 12.9 |
 
-The kernel's count is far higher. It may charge a whole large page for each small write of the log, but that was not verified. [hard-disks.md](hard-disks.md) has the device's own figure.
+The kernel's count is far higher. It may charge a whole large page for each small write of the log, but that was not verified, so the device's own figure is unknown.
 
 ## Rules
 
@@ -61,6 +61,3 @@ Separate packs for the first, second and further relocations gained 1%, so they 
 ## Limits
 
 The wait blocks the reader of its connection, as the log's backpressure does, and so delays the opens behind it.
-
-On an overloaded machine, overwrites can still fail. With 300 uniform saves a second, a timeout of 2 s, and nodes of 256 MiB that were 75% full, three of five runs on a shared VM had no error.
-The other two had 1,425 and 10,070 errors in about 12,000 saves. Their kind was not recorded, so they may be timeouts in that wait, or refusals for space.

@@ -4,7 +4,7 @@ Status: superseded in part by [router.md](router.md), for declines, substitutes 
 
 This continues [forwarding.md](forwarding.md). All figures are from one 32-core VM with 10 nodes, fsync and TLS, which other jobs kept at a load
 average of 30 to 230. Runs last 4 s and alternate, so compare rows and not absolute values. No run had a wrong answer or an error.
-"Before" is the parent of "Let a slow or cut-off gateway decline to be a home". [figures-of-0.1.0.md](figures-of-0.1.0.md#busy-allocations-and-overload) has the commands.
+"Before" is the parent of "Let a slow or cut-off gateway decline to be a home". [docs/performance.md](../docs/performance.md#busy-allocations-and-overload) has the commands.
 
 ## Forwarding against competing for the ballot
 

@@ -34,6 +34,6 @@ The same comparison at 8d1f6b0, on a noisier VM: its host withheld up to 18% of 
 | CPU for each PUT of 4 KiB, µs | 1,172; 964; 903 | 1,198; 1,238; 1,163 | 1.24 |
 | CPU for each GET of 4 KiB, µs | 184; 178; 155 | 258; 227; 227 | 1.28 |
 
-So a lone save is faster, but the peak is lower. [Wide batches](wide-batches.md) explain part of the PUT's cost.
-For the GET we suspected the mutex of the gateway's admission, but a build without admission took 199, 219 and 200 µs against 205, 206 and 208 with it.
-A bisection found no step, so we then blamed compaction after the preceding PUTs. That explains at most a third: [GETs alone cost 17% more](small-operations.md#against-9d44eb3).
+So a lone save is faster, but the peak is lower. [Wide batches](wide-batches.md) explain part of the PUT's cost. **The GET's is unexplained.**
+We suspected the mutex of the gateway's admission, but a build without admission took 199, 219 and 200 µs against 205, 206 and 208 with it.
+The next step is to bisect from 86e6276.

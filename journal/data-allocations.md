@@ -1,6 +1,6 @@
 # Data allocations
 
-Status: current. [Relocation](relocation.md) continues it, and makes `auto` the default.
+Status: `allocation set --placement auto|spread` turns them on. They are off by default until [the remaining steps](#what-remains) are done.
 
 ## Problem
 
@@ -45,7 +45,7 @@ No state loses a referenced blob, and from each one the collector alone frees ev
 - A deletion must leave an abort record, although a closed range also refuses late blobs. The published set may be read before a blob's release, and arrive after its deletion and a repeated store.
 - A reservation must be committed, not only sent, before the store. Otherwise its rollback leaves a blob that no range covers.
 
-The model has no fragments. [The entry on relocation](relocation.md#checks) has its present size.
+The model has no fragments. Relocation is modelled, but not built.
 
 ## The simulator
 
@@ -94,5 +94,9 @@ Two runs with `--spread` covered 21 of its episodes, with drains, replacements a
 
 ## What remains
 
-1. A user with a write grant and a modified client can store blobs without a reservation. They escape the quota until the owner is deleted.
-2. No test covers a spread upload of several blobs on real processes, or the deletion of an orphan by name.
+1. Relocation of existing blobs. Until then a full group recovers only through deletions or moves of slots.
+2. Files from 16 KiB should spread while the owner's group lacks space, and `auto` should also react to load.
+3. The fault test has 10 nodes, so its data groups share all nodes with their owners, and it does not check for leaked space. Only the simulator and three scenarios on 20 nodes cut off a whole data group.
+4. A user with a write grant and a modified client can store blobs without a reservation. They escape the quota until the owner is deleted.
+5. No test covers a spread upload of several blobs on real processes, or the deletion of an orphan by name.
+6. An independent test, and measurements of latency. Then `auto` can become the default; `deleteDataAllocations` assumes that the default has no data allocation.

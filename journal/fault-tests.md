@@ -289,7 +289,7 @@ The late refusal was one case of a class. A quota check, a base version, the loo
 
 An eighth model that wrote none of the system read bf5dc99, and repeated the check on it, once, with new seeds. The change only shortens timeouts, and `qualifyError` still classifies their errors, so the reading found no risk to data.
 
-**No checked record had a violation**, in 692,566 operations. [The figures](#the-figures-of-release-010) are below. **The record of the busier client on several machines was lost**: its copy was refused for its size,
+**No checked record had a violation**, in 692,566 operations. `docs/guarantees.md` has the figures. **The record of the busier client on several machines was lost**: its copy was refused for its size,
 and the model released the VMs before it had read that result. That client's `workload`, `converge` and `read-back` exited with 0, but `check` never ran. The run was not repeated.
 
 **The fix holds for uploads, but not for every restore.** Four members stayed paused, and a fifth resumed late. Each case ran once. The table has the seconds until the refusal, before the fix and with it:
@@ -311,35 +311,3 @@ No test had a quorum that is slow for both the read and the write, which is wher
 **The false alarm that the sixth check thought possible occurred once.** With seed 820, a node logged "files cannot be rebuilt" for one file, 0.5 s after its partition of 5 s ended. That run converged without a missing fragment, and its final reads passed.
 
 The restore's survey now shares its 2 s with a stalled read before it. Its author repeated that separate test, in which restores were refused within 4.51 s. The fault runs, which have no restore, were not repeated.
-
-## The figures of release 0.1.0
-
-The following figures are of release 0.1.0, on a fixed set of nodes, with fsync and internal TLS on. No checked record had a violation.
-
-That workload had no restore. In a [separate test](#an-eighth-independent-check) of the release, 4 members stayed paused and a fifth resumed after up to 3.7 s.
-Puts, multipart parts and restores were refused within 4.61 s.
-
-**One machine.** Four runs of `run --partitions on --duration 120s`, all at once on one 32-core VM with one disk, at a load average of up to 86:
-
-| Options | Seeds | Operations | Faults | Longest write without a quorum |
-|---|---|---|---|---|
-| `--rate 500 --large-percent 30` | 817, 818 | 101,793 | 125 | 4.60 s |
-| `--rate 6000` | 819, 820 | 535,585 | 175 | 4.62 s |
-
-P6 required 27,106 writes to succeed on exactly 7 nodes, and 115 to fail. Of 1,325 directories, 3 needed the fallback search.
-27 operations exceeded 5 s (up to 14.4 s), and each overlapped a fault of its own client or gateway.
-These options are not meant to cause [congestion or a burst](../docs/protocol.md#choosing-the-coordinator). Those paths were last checked on [modified builds of an earlier commit](#a-seventh-independent-check).
-
-**Several machines.** 55,188 checked operations in 170 s on 17 VMs: 12 nodes with 2 cores, 3 VMs with a controller, a gateway and 4 cores, and 2 clients with 6 cores.
-The figures cover only the client with `--rate 400 --large-percent 20 --seed 823`. The other (`--rate 5000 --seed 822`) loaded the same allocations, but **its record was lost unchecked**.
-The VMs' network is tunneled, and their speed varies. The final reads had 4 members down in 5 allocations, and 3 in the other 4.
-`check` does not cover P6, so each failure was compared with the times of the faults:
-
-| Faults | Failed operations, apart from planned cancellations |
-|---|---|
-| Power loss on one node; 3 nodes partitioned; 5% packet loss; disks limited to 100 operations a second; nodes' clocks off by up to 2 hours; one machine destroyed and removed | None |
-| 4 power losses on all nodes, one of them with the limited disks and one with all other servers; a one-way partition of 5 nodes, a controller and a gateway | 995. Of those, 975 overlapped their fault, and 20 were S3 connections that the gateways refused 0.5 s after their restart. |
-
-14 operations exceeded 5 s. Of those, 12 were S3 requests whose gateway was cut off from the client for 6 s (up to 6.4 s).
-If a gateway is cut off or loses power, the client's own TCP timers set that time, so give an S3 client a request timeout. A write that a live gateway has forwarded bypasses a silent home [much sooner](../docs/protocol.md#choosing-the-coordinator).
-The other two were multipart uploads, each of several calls, that began on the limited disks. They took up to 5.5 s, of which 4.5 s followed the power loss.

@@ -47,8 +47,6 @@ A mount by a user other than root remains untested, because the machine's `/dev/
 
 ## Left as it is
 
-The last two rows were fixed later: [bases](bugs/outdated-base-advanced-by-another-process.md) and [pins](open-file-pins.md).
-
 | Behavior | Reason |
 |---|---|
 | Creating a file that another machine has deleted is no conflict | It replaces nothing |
@@ -83,40 +81,3 @@ The checker's requirements are unchanged. The injector now waits for what it had
 |---|---|---|
 | `s3 multipart` | Three episodes gave as few as 3 successes, and one episode at a rate of 100 gave none | The load continues until each kind has succeeded. A minimum count of operations would lengthen every run |
 | `status had to be unavailable` | Under the race detector, a status call began 0.1 s before an outage of 5.5 s and took 4.5 s. The next one ended 0.1 s after the outage | The outage lasts until a call within it has returned |
-
-## A second test: pins, the lock queue, caches and spreading
-
-Another model that had not written the mount read its code, and then ran 13 minutes of faults on real processes, in three runs of which two overlapped.
-
-Two runs had 14 nodes and 5 mounts, a retention of 0, and a placement that alternated between `spread` and `single`. Nine writers changed ranges under blocking `flock` and `fcntl` locks.
-Twelve other processes listed, called `stat` and `chmod`, or held files open for up to 30 s, with small disk caches and with direct reads. Every block that was read was checked.
-Up to 3 nodes were killed or 7 paused, and mounts were killed, or paused for up to 36 s.
-
-| Run | Faults | Operations | Result |
-|---|---|---|---|
-| That load for 360 s, before the fixes | 32 | 10,851 saves and 37,797 opens | 88 stale opens. No lost or mixed save |
-| For 180 s, after them | 15 | 5,733 saves and 19,736 opens | No violation |
-| The fault test with `--spread` and mounts for 4 minutes, before them | 123 | 56,496 | No violation. It calls no `chmod` |
-
-| Finding | Fix |
-|---|---|
-| A `chmod` succeeds on any content, but advanced the version at which its node counted as current. An overlapping open then ignored a colleague's save, in 142 of 299 attempts | Versions of one file are ordered by their content version. None of 299 was then stale |
-| A thread whose repeated open ended at its lookup, because the name had become a directory, skipped the check of its next cached name | The exemption covers one lookup |
-| A rename on the same mount during the check of a cached name let the open pass unchecked. Found by reading, and not reproduced | The check is repeated under the new name |
-| A direct read at the end of a file never saw appends, unless the program called `fstat` | Such a read refreshes the size |
-
-A full cache disk refused 8 of 100 concurrent saves with `ENOSPC`, and left their old content. A writer that was idle for 100 s outlasted a staging timeout of 40 s.
-A copy whose source was replaced 25 s before its close, with a retention of 0, was whole, and so was an append after a restore.
-
-Two refusals remain. Both keep a conflict copy, and have [expected-failure tests](../test/mount/known_bugs_test.go).
-
-- Two mounts that change disjoint locked ranges of one file at once conflict.
-- One of about 16,600 locked saves had a false conflict. It replaced all of its file. Its test gets that result every time, if another process fills the kernel's pages between the lock and the holder's read.
-  The mount then sees no read, and takes the save for a blind overwrite.
-
-| Fix, not built | Reason |
-|---|---|
-| Apply the written ranges to the current version if the saver has locked them | Locks are advisory, so a writer without one may have changed those ranges. A lock must also bring the current version beneath an unsaved edit, or the merge would store what was computed from old bytes |
-| Count a lock, or any process's read, as the holder's read | An editor that locks and overwrites without reading would silently replace a colleague's save |
-| Bypass the page cache for each handle that can read and write | Each read of a database costs a request, and mappings need Linux 6.6 |
-| Invalidate the pages after another process's read | The holder can still read them first |

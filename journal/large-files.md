@@ -73,7 +73,7 @@ Each cell is the median of 5 (series 1, with 3 to 5% withheld) or 6 (series 2, a
 | Socket reads of 96 KiB instead of 320 | 6,219 (1.43) | |
 | 32; 128 stripes of shared read-ahead instead of 64 | 6,245 (1.44); 6,315 (1.44) | |
 | One bulk connection to each node | 6,049 (1.52) | |
-| CUBIC instead of the VM's default, BBR | | 7,577 (1.27) |
+| CUBIC instead of this machine's default, BBR | | 7,577 (1.27) |
 | 12; 14; 16 threads in the gateway | 7,165 (1.44) with 14 | 7,687; 7,927; 8,344 (1.38 to 1.41) |
 
 - **Wrong guess:** half of the gateway's time is in raw system calls that hold a processor, so releasing it would act like more threads. All three ways were slower.

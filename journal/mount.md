@@ -58,7 +58,7 @@ SQLite then refused to write, because the inode number had changed. So the loser
 
 ## Measurements
 
-[Later work](mount-speed.md) tuned the mount. These figures are no comparison with another system. They are from a local cluster of 10 nodes with fsync and TLS, on 32 cores that other jobs kept at a load average of 240 to 370.
+The mount is not tuned, and these figures are no comparison with another system. They are from a local cluster of 10 nodes with fsync and TLS, on 32 cores that other jobs kept at a load average of 240 to 370.
 One mount wrote and another read, and every byte was checked. Small files have 4 KiB.
 
 | Job | Three runs | One earlier run, at a load of about 100 |

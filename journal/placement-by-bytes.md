@@ -50,7 +50,6 @@ On real processes, nodes of 96 MiB were filled with such allocations until the f
 Seven further nodes left the 30 between 31% and 97%. Three domains got no new node, and no move for balance worsens the spread; the disk use also includes garbage.
 
 When 4 of 60 nodes, one of 15 failure domains, were killed, each survivor rebuilt 1 or 2 groups, at a mean of 1.8.
-With 10 of 150 nodes and 6,000 empty allocations, 37 survivors rebuilt 1 group, 102 rebuilt 2, and one rebuilt 3, which is 1.7 times the mean. The planner balances bytes, and not counts.
 
 ## Costs
 

@@ -14,7 +14,7 @@ Nothing is denied, invalidated or erased until its holder has been heard, or dec
 
 | Question | Options | Choice |
 |---|---|---|
-| How many nodes may a recovery leave unreported? | 6, which is no write quorum; 5, which is no read quorum | 5. With 6, one holder that is declared lost or has an old disk leaves six others that could serve a denied allocation. With 5, no readable allocation is denied. An unreadable one still was, so [it is now 4](recorders-and-verifiers.md#four-unreported-nodes-not-five). |
+| How many nodes may a recovery leave unreported? | 6, which is no write quorum; 5, which is no read quorum | 5. With 6, one holder that is declared lost or has an old disk leaves six others that could serve a denied allocation. With 5, no number of lost or old disks matters. |
 | And a verification after a plain start? | The same; 6 or a quarter | 5 alone was tried, and stopped creations after a restart with 6 of 16 nodes down, which the last release permits. So 6, or a quarter, still suffice, but only with 6 heard members of every group. |
 | When does a group serve before that? | Never; with 6, 7 or 8 members | 8. Never would stop 600 nodes for one rack. Four replaced members and two old disks are 6 members of an outdated record. With 8 it takes four old disks. |
 | A group that has lost 5 members | Discard it by a command; confirm it | Confirm it once every node is heard or removed. It is then an ordinary lost group, and `allocation delete --force` names what is given up. |

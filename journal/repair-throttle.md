@@ -41,7 +41,7 @@ and misses about 37,000 writes (7,700 allocations were behind in a trial with 20
 That is fewer than three runs of each, because the machine was quiet for only four minutes, and the differences in p99 are within about twice the noise. Against the
 outage itself, a put's p99 rose by 4 to 7 ms without a throttle, by 1 ms at the fixed share, and not at all with the adaptive one; a get's rose by 3 to 5 ms with all three.
 The adaptive throttle is the default because in the quiet run it was nearly as quick as none, and because it yields on a busy machine: in a trial at a load average of 100,
-`repair status` showed it at the floor throughout. The fixed share is slow even when the cluster is idle. The VM had spare cores, so it cannot show much harm.
+`repair status` showed it at the floor throughout. The fixed share is slow even when the cluster is idle. This machine had spare cores, so it cannot show much harm.
 
 - Most of the first seconds is not throttled at all. In the trial, 24,000 of 29,000 missing fragments were recorded within 3 s, because a `Commit` or `Accept`
   for an allocation starts an urgent catch-up. Few of those have a write that really waits, but the member cannot tell which.
@@ -94,16 +94,6 @@ the store's write lock, and the log's sync was in a system call for 0.6 s of eac
 | No throttle | 8.3 | One run, while tracing |
 
 Not tried: one store write for a page of copied batches instead of one for each batch, which would cut the lock's traffic, but changes the replica's commit path.
-
-## Only its own latency, and a deadline
-
-The share halved whenever 5% of the writes were late, whatever the cause. The throttle now logs the periods in which background work ran, and keeps the late fraction of the operations that began outside them.
-It tolerates 1.5 times that fraction, plus 1%. A falling share opens pauses, so the baseline learns new noise without a separate probe, which would cost a fixed part of the rate.
-Each sample moves the share, because a node at the studio's load has only about 10 writes in an interval. In virtual time, with a fifth of the writes late at random, the share returns to its ceiling.
-
-- **Wrong at first:** a delay that repair sustained became the usual latency after about 2,000 samples, and the share rose again. Once there is a baseline, only samples from the pauses move that estimate.
-- A wiped node among 10, with 6,000 small fragments, 200 op/s and one peer paused for 1.5 s of each 2: rebuilt within 12 s before, and 8 s after (one run each, on a shared machine).
-- The floor is also the sum of each rebuild's nominal cost over its remaining time, and requests carry it to the sources. 780 GB in 24 hours is 11% of a core. Only tests in virtual time reach that floor.
 
 ## Order
 

@@ -19,17 +19,3 @@ An empty continuation token was already accepted in our test, but the response o
 
 Retries of a 409 were counted with a loopback server that answers each write with `OperationAborted`. rclone 1.73 sent 3 requests, and restic 0.18 had sent 5 when it was stopped after 25 s.
 The AWS CLI 2.34, boto3 1.43, s5cmd 2.3, pyarrow 24 and the SDK for JavaScript 3.1203 sent one.
-
-## Transfer times before release 0.1.0
-
-Seconds, including the client's start, as the range of three runs. `ostraka dev up` with 10 nodes and one disk, plain HTTP, on a 32-core virtual machine
-that other work kept at a load average of 60 to 70. The commands are `aws s3 cp` or `sync`, `s5cmd cp` and `rclone copyto` or `copy`.
-
-| Transfer | AWS CLI 2.36 | s5cmd 2.3 | rclone 1.73 |
-|---|---|---|---|
-| Upload 256 MiB | 1.6-1.8 | 0.53-0.54 | 1.6-2.0 |
-| Download 256 MiB | 1.5-1.9 | 0.36-0.42 | 0.74-0.80 |
-| Copy it within a bucket | 0.79-0.98 | 0.02-0.03 | 0.08-0.10 |
-| Copy it to another bucket | 1.2-1.5 | 0.40-0.52 | 0.44-0.51 |
-| Upload 1,000 files of 4 KiB | 7.2-8.2 | 0.42-0.48 | 2.0-2.5 |
-| Download them | 6.3-7.7 | 0.57-1.2 | 0.86-1.8 |

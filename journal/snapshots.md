@@ -1,6 +1,6 @@
 # Snapshots
 
-Status: superseded in part by [watch.md](watch.md) and [diff-and-path-log.md](diff-and-path-log.md)
+Status: current
 
 ## The problem
 

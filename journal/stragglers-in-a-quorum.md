@@ -32,4 +32,4 @@ Any request for an installing replica now makes the transfer urgent. In `TestReq
 | Option | Why it is not built |
 |---|---|
 | Count installed pages as progress | It turns a refusal, which clients retry, into a wait of the same length. |
-| A straggler stores batches above a gap, and evaluates them later | [It was built later](accepts-above-a-gap.md). |
+| A straggler stores batches above a gap, and evaluates them later | This would remove the stall. It changes what a holder is, in recovery, reads, state transfers and handovers, and needs its own model. |

@@ -182,29 +182,3 @@ One run of 0bcf2aa, with 35 gateways and 9 generators, and a new store. No VM wa
 The windows that contain the five kills of a gateway had 53 to 92 for saves, so spreading the generator's connections probably removed that spike. The worst window is a new one:
 [contention.md](contention.md#former-and-new-homes-that-duel). 7 of 2.0 million writes ended as "members no longer have the result of an earlier attempt", and were repeated.
 Nodes were repaired within 1 s after a slow period, 1 to 19 s after a pause, and 2 to 46 s after a kill.
-
-## The published figures of 0.1.0
-
-The run above had 600 nodes on 60 VMs, 80,000 allocations and 30,000 keys, and served 25,000 op/s. The rows marked ‡ are from the two earlier runs' VMs. [many-machines.md](many-machines.md) has release 0.2.0.
-
-| Measure | Target | Result | |
-|---|---|---|---|
-| Healthy p99 at 25,000 op/s (median of four 10 s windows) | save 20 ms; open and stat 10 ms; list 20 ms | save 59 ms, open 36, stat 35, list 38 | missed |
-| Its p50 | none | save 18 ms, open 7.1 | |
-| Cores of nodes, gateways and controllers | 160 | 68; 80 under faults | met |
-| Under faults, p99 of the worst 10 s window | 1.5 times healthy | save 1,253 ms, open 317. The next worst has 102 and 59 (1.7x, 1.6x), and the median window 69 and 40 (1.2x, 1.1x) | missed |
-| Under faults, p99.9 of the worst window | 100 ms | save 4,293 ms, open 713. The next worst has 261 and 137 | missed |
-| Failed operations, wrong answers | 0.01%, none | none in 8.5 million operations; 1,992 retries | met |
-| Repair after a node returns | 99% of allocations in 60 s, all in 5 minutes | each of the 82 nodes within 46 s. The empty one took 28 s. The load ended as the last 22 returned, among them the lost machine's; the status was healthy 46 s later | met |
-| Headroom (one run for each rate) ‡ | 100,000 op/s at the healthy p99 | at most 54,000 op/s, on 115 cores. At 50,000, p99 is 532 ms for saves and 420 ms for opens | missed |
-| One busy allocation, beside 25,000 op/s on the others (one run) ‡ | 3,500 saves/s and 10,000 opens/s, with the others on target | 3,404 of 3,500 saves/s, with a p99 of 1.8 s; 10,000 opens/s, 111 ms. The others: save 125 ms, open 94 ms | missed |
-
-Against the baseline, commit 14adb3b, at 25,000 op/s, healthy, on those VMs without the 7 slowest gateways. Runs of 10 s alternated. Only Ostraka's store was aged, and collected old versions.
-
-| Measure | Ostraka | Baseline | Ratio of medians |
-|---|---|---|---|
-| Save p99, ms | 74; 83; 73 | 102; 108; 117 | 0.69x |
-| Open p99, ms | 46; 48; 41 | 76; 84; 87 | 0.54x |
-| Save p50, ms | 24; 28; 25 | 36; 34; 40 | 0.70x |
-| Open p50, ms | 8.8; 9.9; 9.4 | 19; 18; 21 | 0.49x |
-| Cores | 70; 71; 70 | 109; 111; 107 | 0.64x |

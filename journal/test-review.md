@@ -147,36 +147,3 @@ A model that wrote none of these changes read their diffs. It ran no mutants.
 | The simulator's confirmation of a repeated range write | Right. It is the rule for copies: only after a second attempt, and 7 members of one epoch must still confirm before the acknowledgement. No other kind of write gained an excuse |
 | `TestHomeCountsTheTimeInItsSocket` | As strict. Its second case required a missed conflict, and is now a known issue with the same expected status |
 | `TestSmallAllocationsLeaveTheNodesThatALargeOneFills` | The script's nodes, capacity and sizes, and the same result, through Go in place of S3. **Its timeout is looser:** 2 minutes against 35 s. One whole run took 15 s at a load average above 200. The timeout is unchanged |
-
-## Relocation, frames in two rounds, and the recorders of a change
-
-A model that wrote none of the changes from ddfcc8e to c342a4d5 read the removed lines of their tests, and those of two earlier commits. Nobody has reviewed its own five edits.
-
-| Change | Verdict |
-|---|---|
-| The controllers' model does not count an unnoticed old disk as a sixth vote | **Right, but too wide; tightened.** Such a disk must lose its vote. But the exemption outlasted a failed registration, so the checks of names, reads and erasures ignored the disk too, and the final step could declare its node lost. It now applies only to the registration that reports lost state. 2,000 schedules pass |
-| The simulator counts the confirmation of a relocated blob's copy | **Too wide; tightened.** A relocation excused a late confirmation of any write. It now applies only to writes that may be confirmed late anyway |
-| The simulator counts the replies to an Accept as a confirmation | Follows the new rule, and requires 7 receipts before the submission. **Tightened:** answers from before the submission counted in any epoch, and again count only in a committing one. The package passes with `-schedules 4000` |
-| `TestThrottleFollowsLatencyBetweenFloorAndCeiling` | **Weaker; restored.** Its mean over 10 s in place of 0.5 s no longer showed that the share falls within 0.8 s |
-| An arrival time is compared on the wall clock (ff1902ee) | The bounds are the same. A time without a monotonic reading would pass, so the test now requires one |
-| `TestNameThatWasGivenTwiceWaitsForAnAdmin` | It covers an adopted allocation's grant after a change of the key, and the adoption after a restore. It resolved only the contested name afterwards, and now also the new one. The second claimant is a submitted catalog entry, and does not come from a real recovery |
-| `Pause` waits until the process has stopped (a6c8634b) | As strict. No assertion changed, and a process that does not stop fails the test |
-| The injector waits for a success of each operation (a8b8cfa) | Accepted. The checker is unchanged, and still judges each failed operation. But a kind's only success may now follow the faults, so a short run does not prove that the kind ran during one |
-| The loss of a quorum lasts until a status call has covered it (79e8633) | As strict. The wait accepts any health, so a wrong one still fails |
-| Four mutants have another test or edit | Each is detected. `recovery-quorum-is-six` and `spread-shares-unconfirmed-content` now rest on a test of the rule, and no longer on a scenario or the simulator. `fast-path-tolerates-three-losses` has a new scenario. `outdated-key-is-changed` edits the number of verifiers, which replaced its rule |
-| Mutants with a new pattern | The same defects in rewritten conditions |
-| `TestRecoveryCompletesAtSixAndRollsBackBelow` restarts 7 members in place of 10 | Follows the new rule. `TestTenMembersRollBackBelowSixHoldersUnlessOldDisksCanExplainIt` has exact results on both sides |
-| The controllers' tests have more nodes | Right: the earlier counts no longer verify a state |
-| The model of data allocations starts two relocations from a local blob | **Narrower, and left so.** It no longer interleaves a save with two relocations, which takes 10 million states |
-| The former `TestKnownBug` tests | Each requires the right result where it required the wrong one. Two changed their level. The long rename is checked on one node, by its progress reports. The rename of 30,000 files is skipped under the race detector |
-| The mount's `testPruning` | An open file is now pinned, which `TestOpenFilesOutlastTheRetention` checks. **No test of the mount reads a pruned file any more,** as it would after its pin has expired |
-
-### What repetition found
-
-The added and changed tests ran 2 to 5 times each on a loaded machine, most also under the race detector, where all three failures occurred.
-
-| Failure | Cause |
-|---|---|
-| A data race while a reader follows a relocation | A late reply read the range after its fetch had ended. 8925400f had just fixed it |
-| `TestMirror/quota`: a diff after the rename of 3,000 files timed out for a minute | The diff made a seek for each changed path, and each seek skipped all following tombstones, which is quadratic. The tests' store has no tombstones. The cursor now only advances. The subtest took 15 to 72 s before, and 3 to 8 s afterwards, though under a lower load |
-| `TestMirror/paused`: the follower ended by a signal, once | **Unknown.** It did not recur. The test now prints the signal |

@@ -53,33 +53,10 @@ The first run shows little: a fragment moves only after a checkpoint, which a la
 `TestCapacityLevelsRecoverAfterDeletes` now names its three levels, and fails if one is skipped. It no longer covers their order while compaction runs.
 On nodes of 64 MiB with 16 allocations, 43 further saves of 200 KiB succeeded after the first refusal, and then none. The deletion of one allocation freed 5.1% of the used bytes, and saves resumed after 7 s.
 
-## A second review
-
-| Finding | Change |
-|---|---|
-| A rotation that the compactor requested went ahead after the next segment's headroom was refused | The request is dropped. `TestLogKeepsItsSegmentUntilTheNextOneHasHeadroom` now makes one. |
-| Before its first migration, a node took unmounted flash for new flash | The serial rises twice when the devices are paired, so a bulk serial of 2 proves that a main device has a marker. |
-| A refused start was only `node_down` | The node sends the cause with its join token, because its certificate may be on the absent device. Waiting for the device instead of exiting would hide the failure from systemd. |
-| Fetches from a hung hard disk could take all 64 workers from reads of the flash | Fetches have their own. This is by reading, and has no test. |
-| `TestFullStoreReclaimsSparseDeletions` was weaker | It has its earlier limit again. Pauses end at 4 reserves, while dense victims are still chosen only from 2.5. |
-
-Reading found no step at which a power cut loses a fragment. The fault test gained `one-device` and `full-domain`, with 4,916 and 6,089 operations and no violation in their first runs.
-A second run of `full-domain` refused saves for 2 s. A migration's round was bounded only by the flash, while the bulk device is charged for both the log and its copy until the round ends. Both devices now bound it.
-
 ## Limits
 
-- One goroutine compacts both devices.
-- After the procedure that adds flash, the log stays on the hard disk until its segment closes.
-- [hard-disks.md](hard-disks.md) has the timing.
-
-## A hard disk that hangs
-
-An independent reading found that each fetch by a peer's rebuild kept one of the 16 repair workers until the disk returned, and catch-ups and comparisons need the same workers.
-The status named nothing before the probe's timeout of 30 s. **Wrong guess:** that opens of one stripe would block the workers of small files. A member already omits such a fragment from its reply.
-
-Now no request waits for a hard disk that has completed nothing for 3 s. The refusal proves no damage. Compaction and the scrub still wait, because they hold no shared worker.
-Foreground reads have their own measure of progress, so they continue beside a write that hangs. A timeout for each wait was rejected by reasoning: every request would still hold a worker for that long.
-The test puts one node's bulk directory on a FUSE filesystem whose reads and writes block, and stops three other members. It also showed that the refusals left `reads_failing` for a minute, with advice about permissions.
-A filesystem whose `statfs` hangs too, or that lacks `RWF_NOWAIT` and holds small fragments, was not tested.
-
-A further run of `full-domain`, with two devices and before this change, had 6,611 operations and no violation.
+- Nothing was timed on a real or emulated hard disk, so the limit of 17 KiB is an estimate.
+- Reads of both devices share one queue, and one goroutine compacts both.
+- The fault test never replaces only one of the two devices, and its short run has no such nodes.
+- A rotation that the compactor requests proceeds even if the filesystem has filled since its check, so it can still lose the headroom.
+- A node that refuses to start is only `node_down` in the status. Its log has the cause.

@@ -3,13 +3,13 @@
 #
 # usage: bench-ostraka.sh WORKLOAD...
 # SERVER is the binary of the cluster, and OSTRAKA that of the load generator. The cluster is created in TMPDIR, which must not be a tmpfs.
-# KILLED_COUNT nodes are killed before the first workload. AUDIT_LOGS=1 turns the audit logs on.
+# KILLED_COUNT nodes are killed before the first workload.
 set -euo pipefail
 : "${OSTRAKA:=ostraka}" "${SERVER:=$OSTRAKA}" "${GATEWAY_COUNT:=1}" "${PORT_BASE:=19000}"
 
 directory=$(mktemp -d)
 trap '"$SERVER" dev down --dir "$directory" >/dev/null 2>&1; rm -rf "$directory"' EXIT
-"$SERVER" dev up --detach --dir "$directory" --gateways "$GATEWAY_COUNT" --port-base "$PORT_BASE" ${AUDIT_LOGS:+--audit-logs} >/dev/null
+"$SERVER" dev up --detach --dir "$directory" --gateways "$GATEWAY_COUNT" --port-base "$PORT_BASE" >/dev/null
 
 read_manifest() { jq --raw-output "$1" "$directory/cluster.json"; }
 read_manifest "[.processes[] | select(.role == \"node\")][:${KILLED_COUNT:-0}][].pid" | xargs --no-run-if-empty kill -KILL

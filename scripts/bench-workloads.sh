@@ -6,7 +6,6 @@
 # usage: S3_ENDPOINTS=URL,... AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=... bench-workloads.sh WORKLOAD...
 # OSTRAKA is the binary of the load generator. DURATION and WARM_UP are in seconds. Needs jq.
 # A workload named *-paused is an open loop: DURATION seconds healthy, then as long with SIGSTOP sent to the node process PAUSED_PID.
-# RATE replaces the op/s of studio-paused, for a server that cannot sustain the default.
 set -euo pipefail
 : "${OSTRAKA:=ostraka}" "${DURATION:=10}" "${WARM_UP:=2}"
 
@@ -35,7 +34,7 @@ get_workload_flags() { # WORKLOAD
     busy-bucket-64k) echo "$save $medium --allocations 1 --paths 100000 --zipf 0 --concurrency 500" ;;
     paced-4k | paced-64k | paced-256k) echo "$save --min-size ${1//[^0-9]/}KiB --max-size ${1//[^0-9]/}KiB --rate 500 --concurrency 2048" ;;
     put-paused) echo "$save $small $two_windows --rate 200" ;;
-    studio-paused) echo "$two_windows --rate ${RATE:-25000}" ;;
+    studio-paused) echo "$two_windows --rate 25000" ;;
     *) echo "unknown workload $1" >&2 && return 1 ;;
   esac
 }
@@ -69,11 +68,11 @@ pause_node() (
   cat >&2
 )
 
-# Prints the PUT and the GET latency in ms of the report's two windows, as healthy/paused.
+# Prints the PUT latency in ms of the report's two windows, as healthy/paused.
 print_paused_latency() { # WORKLOAD
-  jq --raw-output --arg workload "$1" '("put", "get") as $operation | [.windows[:2][].operations[$operation].latency] as [$healthy, $paused] |
-    select($healthy) | "\($workload) \($operation) p50=\($healthy.p50_ms)/\($paused.p50_ms) p99=\($healthy.p99_ms)/\($paused.p99_ms)" +
-    " p99.9=\($healthy.p99_9_ms)/\($paused.p99_9_ms) wrong=\(.wrong_answer_count) errors=\(.error_count)"' "$report"
+  jq --raw-output --arg workload "$1" '[.windows[:2][].operations.put.latency] as [$healthy, $paused] |
+    "\($workload) p50=\($healthy.p50_ms)/\($paused.p50_ms) p99=\($healthy.p99_ms)/\($paused.p99_ms) p99.9=\($healthy.p99_9_ms)/\($paused.p99_9_ms)" +
+    " wrong=\(.wrong_answer_count) errors=\(.error_count)"' "$report"
 }
 
 run_generator() { # WORKLOAD

@@ -61,9 +61,6 @@ func TestAccessControl(t *testing.T) {
 		"reader":     checkReaderCannotForwardAWrite,
 		"hidden":     checkOtherAllocationsAreHidden,
 		"author":     checkAuthorIsTheKey,
-		"prefix":     checkPrefixKeyIsNotNative,
-		"expiry":     checkExpiredKey,
-		"role":       checkDeletedRole,
 		"quota":      checkQuotaThroughEachFrontend,
 	} {
 		t.Run(name, func(t *testing.T) {

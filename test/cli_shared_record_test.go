@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -24,9 +23,6 @@ func TestWorkingCopyContainsItsRecord(t *testing.T) {
 	t.Parallel()
 	runCopyPairChecks(t, map[string]func(*copyPair){
 		"moved":           checkMovedDirectoryKeepsItsRecord,
-		"hard-links":      checkCopyOfHardLinksGetsItsOwnRecord,
-		"export-inside":   checkExportIntoAWorkingCopyUsesItsTrash,
-		"replaced-edits":  checkReplacedEditsAreKeptSeparately,
 		"nested":          checkOuterCopyTakesOverTheRecord,
 		"nested-upload":   checkOuterDownloadRevertsNoInnerUpload,
 		"open-outside":    checkOpenFileOutsideAWorkingCopyIsAConflict,
@@ -88,35 +84,6 @@ func checkMovedDirectoryKeepsItsRecord(p *copyPair) {
 	p.writeFile(p.first, "b", "b1")
 	p.put(0, p.first, "--delete")
 	p.requireStored(map[string]string{"a": "a1", "b": "b1", "new": "n1", "sub/c": "c0"})
-}
-
-func checkCopyOfHardLinksGetsItsOwnRecord(p *copyPair) {
-	linked := p.TempDir() + "/linked"
-	require.NoError(p, exec.Command("cp", "-al", p.first, linked).Run())
-	putFile(p.T, p.allocation, "tree/a", []byte("stored"))
-	putFile(p.T, p.allocation, "tree/new", []byte("n1"))
-	p.get(0, p.first)
-	p.writeFile(linked, "a", "edit of a0")
-	p.put(exitConflict, linked, "--delete")
-	p.requireStored(map[string]string{"a": "stored", "b": "b0", "new": "n1", "sub/c": "c0"})
-
-	// Both records have kept the earlier Bases.
-	for _, edit := range [][2]string{{p.first, "b"}, {linked, "sub/c"}} {
-		require.NoError(p, os.Remove(edit[0]+"/"+edit[1]))
-		p.writeFile(edit[0], edit[1], "edit")
-		p.runCommand(0, "put", "-r", edit[0]+"/"+edit[1], p.remote+"/"+edit[1])
-		require.Equal(p, "edit", p.readStored(edit[1]))
-	}
-}
-
-func checkExportIntoAWorkingCopyUsesItsTrash(p *copyPair) {
-	for _, name := range []string{"a", "sub/c"} {
-		p.writeFile(p.first, name, "edit")
-		putFile(p.T, p.allocation, "other/"+name, []byte("other"))
-	}
-	p.runCommand(0, "get", "-r", "--no-record", "--force", strings.TrimSuffix(p.remote, "tree")+"other", p.first)
-	require.Equal(p, map[string]string{"a": "other", "b": "b0", "sub/c": "other"}, readTree(p.T, p.first))
-	require.Equal(p, []string{"edit", "edit"}, slices.Collect(maps.Values(p.readTrash(p.first))))
 }
 
 func checkOuterCopyTakesOverTheRecord(p *copyPair) {
@@ -310,22 +277,6 @@ func (p *copyPair) readTrash(directory string) map[string]string {
 		}
 	}
 	return contents
-}
-
-// Only the other files of the trash yield their space to a download.
-func checkReplacedEditsAreKeptSeparately(p *copyPair) {
-	for _, name := range []string{"a", "b", "new"} {
-		putFile(p.T, p.allocation, "tree/"+name, []byte("stored"))
-	}
-	p.writeFile(p.first, "a", "edited")
-	p.writeFile(p.first, "new", "created")
-	p.runCommand(0, "get", p.remote+"/new", p.first)
-	p.get(0, p.first, "--force")
-	isEdit := map[string]bool{}
-	for path, content := range p.readTrash(p.first) {
-		isEdit[content] = strings.HasSuffix(filepath.Dir(path), "-edits")
-	}
-	require.Equal(p, map[string]bool{"edited": true, "created": true, "b0": false}, isEdit)
 }
 
 func checkWriteToReplacedFileIsAConflict(p *copyPair) {

@@ -149,7 +149,7 @@ func checkDownloadOfPrunedVersionFails(t *testing.T, c *clustertest.Cluster, all
 	require.NoError(t, err)
 	require.Error(t, download.Wait())
 	require.Empty(t, readTree(t, output))
-	require.Equal(t, exitUnavailable, download.ProcessState.ExitCode())
+	require.Equal(t, exitNotFound, download.ProcessState.ExitCode())
 	require.Contains(t, string(messages), client.ErrVersionPruned.Error())
 }
 

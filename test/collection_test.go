@@ -89,7 +89,6 @@ func TestCollection(t *testing.T) {
 			"killed upload": testKilledUploadIsAborted, "stalled upload": testStalledUploadSurvives,
 			"multipart upload": testMultipartUploadExpires, "interrupted deletion": testInterruptedDeletionIsFinished,
 			"home gateway": testPruneUsesTheGatewayBallot, "rolled-back writes": testWritesAreRolledBack,
-			"copied range": testCopiedRangeOutlivesItsSource,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -142,7 +142,7 @@ func openWithKey(t *testing.T, c *clustertest.Cluster, key *client.Key) error {
 	return connection.Close()
 }
 
-// The test follows "All controllers have lost their disks" in docs/controllers.md.
+// The test follows "All controllers have lost their disks" in docs/operations.md.
 func TestEveryAcknowledgedFileSurvivesTheLossOfAllControllers(t *testing.T) {
 	t.Parallel()
 	for name, hasBackup := range map[string]bool{"with an older backup": true, "without a backup": false} {
@@ -302,7 +302,7 @@ func checkAllocationsAfterOldDisks(t *testing.T, forcesLaterMap bool) {
 	}
 }
 
-// The test follows "Two controllers have lost their disks" in docs/controllers.md. The survivor lacks only restarts of nodes.
+// The test follows "Two controllers have lost their disks" in docs/operations.md. The survivor lacks only restarts of nodes.
 func TestStaleSoleSurvivorKeepsDataOfRestartedNodes(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
@@ -391,10 +391,7 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 	require.NoError(t, err)
 	original, second := page.Items[0], page.Items[0]
 	second.ID.Serial, second.CreatedAt = second.ID.Serial+1, second.CreatedAt.Add(time.Hour)
-	third, fourth := second, second
-	third.ID.Serial, fourth.ID.Serial = second.ID.Serial+1, second.ID.Serial+2
-	claimants := []api.CatalogEntry{{Allocation: second}, {Allocation: third}, {Allocation: fourth}}
-	require.NoError(t, (&api.NodeClient{Client: member}).SubmitCatalog(t.Context(), claimants))
+	require.NoError(t, (&api.NodeClient{Client: member}).SubmitCatalog(t.Context(), []api.CatalogEntry{{Allocation: second}}))
 
 	finding := findFinding(c, "provisional_allocation")
 	require.NotNil(t, finding)
@@ -402,36 +399,14 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 	require.Contains(t, c.Run("ls", "film").Stderr, "allocation adopt")
 	files := map[string][]byte{"master.mov": []byte("original")}
 	requireFiles(t, c, api.MakeProvisionalName(original.ID), files)
-	backupPath, editorConfig := filepath.Join(t.TempDir(), "controllers.backup"), filepath.Join(t.TempDir(), "editor.toml")
-	c.MustRun("key", "create", "editor", "--read", api.MakeProvisionalName(original.ID), "--output", editorConfig)
-	c.MustRun("cluster", "backup", backupPath)
 	c.MustRun("allocation", "adopt", api.MakeProvisionalName(original.ID), "film")
 	require.ErrorIs(t, c.NewClient().AdoptAllocation(t.Context(), api.MakeProvisionalName(second.ID), "film"), client.ErrAllocationExists)
 	c.MustRun("allocation", "adopt", api.MakeProvisionalName(second.ID), "film-second")
-	requireFiles(t, c, "film", files)
-
-	// The adopted name keeps its grant through a change of the key, and both survive a backup from before the adoption.
-	editor, err := client.LoadConfig(editorConfig)
-	require.NoError(t, err)
-	c.MustRun("key", "grant", editor.AccessKey, "--read", "film-second")
-	c.MustRun("get", "film/master.mov", "-", "--config", editorConfig)
-	c.Kill("controller-0")
-	require.NoError(t, os.RemoveAll(c.GetProcess("controller-0").DataDirectory))
-	startWithVariable(t, c, "controller-0", "OSTRAKA_RESTORE_FROM="+backupPath)
-	// The remaining claimants keep the status degraded until they are adopted.
-	waitUntilTrue(t, "the adopted name resolves", func() bool { return c.Run("ls", "film").ExitCode == 0 })
-	for index, claimant := range claimants[1:] {
-		waitUntilTrue(t, "the members have recorded the adoption", func() bool {
-			return c.Run("allocation", "adopt", api.MakeProvisionalName(claimant.ID), fmt.Sprint("film-", index)).ExitCode == 0
-		})
-	}
 	c.WaitHealthy()
 	requireFiles(t, c, "film", files)
-	c.MustRun("get", "film/master.mov", "-", "--config", editorConfig)
-	c.MustRun("ls", "film-second")
 }
 
-// The test follows "The controllers wait for nodes" in docs/controllers.md.
+// The test follows "The controllers wait for nodes" in docs/operations.md.
 func TestRecoveryWaitsUntilMembersReturnOrAreDeclaredLost(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

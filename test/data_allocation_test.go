@@ -106,8 +106,6 @@ func TestLifeCycleOfASpreadAllocation(t *testing.T) {
 	s.checkGrants()
 	copyRangeAsPart(t, s.Cluster, "s3", "part", 10, 100_000)
 	s.files["part"] = s.files["s3"][10:100_000]
-	copyRangeAsPart(t, s.Cluster, "go", "shared-part", 10, stagedSize)
-	s.files["shared-part"] = s.files["go"][10:]
 	s.MustRun("cp", "film/cli", "film/copy")
 	s.files["copy"] = s.files["cli"]
 	requireFiles(t, s.Cluster, "film", s.files)
@@ -124,32 +122,30 @@ func TestLifeCycleOfASpreadAllocation(t *testing.T) {
 		s.MustRun("rm", "film/"+path)
 		delete(s.files, path)
 	}
-	// The small range has its own blob. The one that omits less than a stripe keeps that of its source.
-	s.waitUntilOnlyFilesAreStored(3*stagedSize + int64(len(s.files["part"])))
+	s.waitUntilOnlyFilesAreStored(3 * stagedSize)
 	requireFiles(t, s.Cluster, "film", s.files)
 
 	s.MustRun("allocation", "delete", "film", "--force")
 	waitUntilTrue(t, "the data allocations are deleted", func() bool { return len(s.listDataNames(groups)) == 0 })
 }
 
-func (s *spreadCluster) openFilmWithGrant(access client.Access) *client.Allocation {
-	key, err := s.NewClient().CreateKey(s.t.Context(), client.KeyOptions{Grants: map[string]client.Access{"film": access}})
-	require.NoError(s.t, err)
-	config := s.GetClientConfig()
-	config.AccessKey, config.SecretKey = key.ID, key.Secret
-	connection, err := client.Open(s.t.Context(), config)
-	require.NoError(s.t, err)
-	s.t.Cleanup(func() { _ = connection.Close() })
-	return connection.Allocation("film")
-}
-
 func (s *spreadCluster) checkGrants() {
-	writer := s.openFilmWithGrant(client.AccessWrite)
+	openFilm := func(access client.Access) *client.Allocation {
+		key, err := s.NewClient().CreateKey(s.t.Context(), client.KeyOptions{Grants: map[string]client.Access{"film": access}})
+		require.NoError(s.t, err)
+		config := s.GetClientConfig()
+		config.AccessKey, config.SecretKey = key.ID, key.Secret
+		connection, err := client.Open(s.t.Context(), config)
+		require.NoError(s.t, err)
+		s.t.Cleanup(func() { _ = connection.Close() })
+		return connection.Allocation("film")
+	}
+	writer := openFilm(client.AccessWrite)
 	s.putRemoteFile("user", func(path string, content []byte, _ bool) error {
 		_, err := writer.PutBytes(s.t.Context(), path, content, client.PutOptions{})
 		return err
 	})
-	content, _, err := s.openFilmWithGrant(client.AccessRead).Get(s.t.Context(), "user")
+	content, _, err := openFilm(client.AccessRead).Get(s.t.Context(), "user")
 	require.NoError(s.t, err)
 	requireContent(s.t, s.files["user"], content, "the file of the user")
 }

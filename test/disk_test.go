@@ -145,11 +145,11 @@ func TestLastFragmentsAreSalvagedFromDamagedStores(t *testing.T) {
 	for path, content := range files {
 		putFile(t, allocation, path, content)
 	}
-	c.MustRun("repair", "pause")
 	// Five fragments of each file remain in intact stores.
 	c.Kill(members[:2]...)
 	require.NoError(t, os.RemoveAll(filepath.Join(getStorePath(c, members[0]), "index")))
 	damageFiles(t, getStorePath(c, members[1]), "/FORMAT")
+	c.MustRun("repair", "pause")
 	c.Start(append(members[:2:2], members[cluster.WriteQuorum:]...)...)
 	waitForSubjects(t, c, "store_set_aside", "node "+members[0], "node "+members[1])
 

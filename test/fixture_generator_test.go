@@ -25,13 +25,12 @@ func TestGenerateFixture(t *testing.T) {
 		t.Skip("OSTRAKA_FIXTURE_OUTPUT is not set")
 	}
 	require.NoFileExists(t, outputPath, "the fixture of a release is never replaced")
-	c := clustertest.Start(t, clustertest.Options{Controllers: 1, PortBase: fixturePortBase, Flags: []string{"--bulk-dirs"}})
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1, PortBase: fixturePortBase})
 	documents := createAllocation(t, c, "documents")
 	writeFixtureFiles(t, documents)
 	writeFixtureUploads(t, documents)
 	writeFixtureRollback(t, c)
 	writeFixtureKeys(t, c)
-	writeFeatureFiles(t, c)
 	writeFixturePacks(t, c)
 	// A shutdown moves all of the above into the index.
 	c.MustRun("dev", "down", "--dir", c.Directory)

@@ -29,10 +29,7 @@ const (
 	fixtureRetention = 100 * 365 * 24 * time.Hour
 )
 
-var (
-	releasesBeforeFormat3 = []string{"0.1.0", "format-2", "format-2-fixes"}
-	fixtureReleases       = slices.Concat(releasesBeforeFormat3, []string{"0.2.0"})
-)
+var fixtureReleases = []string{"0.1.0", "format-2", "format-2-fixes"}
 
 var fixtureAttributes = map[string]string{"content-type": "text/plain", "x-amz-meta-owner": "Zoë"}
 
@@ -65,23 +62,11 @@ func TestDataOfEachReleaseOpens(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			c := startFixture(t, filepath.Join("testdata", "release-"+release+".tar.gz"))
 			requireNoStateWasReplaced(t, c)
-			hasFeatures := !slices.Contains(releasesBeforeFormat3, release)
-			if hasFeatures {
-				requireFixtureListings(t, c, featureAllocation)
-				requireFixtureHistory(t, c, "put-part") // The copy of a short range moves its data.
-			} else {
-				requireFixtureListings(t, c)
-				requireFixtureHistory(t, c, "copy-part")
-			}
+			requireFixtureListings(t, c)
+			requireFixtureHistory(t, c)
 			requireFixtureFragments(t, c)
 			requireFixtureKeys(t, c)
 			requireFixtureAcceptsWrites(t, c)
-			requireFixtureSecretIsEncrypted(t, c)
-			if hasFeatures {
-				c.WaitHealthy()
-				requireFeatureFiles(t, c)
-				requireFeatureKeys(t, c)
-			}
 			requireNoStateWasReplaced(t, c)
 		})
 	}
@@ -95,8 +80,6 @@ func startFixture(t *testing.T, archivePath string, wipedProcesses ...string) *c
 			require.DirExists(t, filepath.Join(directory, "data", name))
 			require.NoError(t, os.RemoveAll(filepath.Join(directory, "data", name)))
 		}
-		_, err := os.Stat(filepath.Join(directory, "data", "node-0", "bulk"))
-		settings.HasBulkDirectories = err == nil
 		manifest, err := json.Marshal(devcluster.Manifest{FormatVersion: 1, Settings: settings})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), manifest, 0o600))
@@ -118,14 +101,14 @@ func extractFixture(t *testing.T, archivePath, directory string, settings devclu
 	}
 }
 
-func requireFixtureListings(t *testing.T, c *clustertest.Cluster, furtherAllocations ...string) {
+func requireFixtureListings(t *testing.T, c *clustertest.Cluster) {
 	connection := c.NewClient()
 	var names []string
 	for info, err := range connection.ListAllocations(t.Context()) {
 		require.NoError(t, err)
 		names = append(names, info.Name)
 	}
-	require.Equal(t, append([]string{"documents", "log-only", "rolled-back"}, furtherAllocations...), names)
+	require.Equal(t, []string{"documents", "log-only", "rolled-back"}, names)
 	for name, files := range makeFixtureFiles() {
 		requireFiles(t, c, name, files)
 		page, err := connection.Allocation(name).ListPage(t.Context(), client.ListOptions{WithAttributes: true})
@@ -144,7 +127,7 @@ func requireFixtureListings(t *testing.T, c *clustertest.Cluster, furtherAllocat
 	}
 }
 
-func requireFixtureHistory(t *testing.T, c *clustertest.Cluster, partCopyKind string) {
+func requireFixtureHistory(t *testing.T, c *clustertest.Cluster) {
 	documents := c.NewClient().Allocation("documents")
 	summary, err := documents.GetSummary(t.Context())
 	require.NoError(t, err)
@@ -168,7 +151,7 @@ func requireFixtureHistory(t *testing.T, c *clustertest.Cluster, partCopyKind st
 	}
 	require.Equal(t, []string{
 		"settings", "put", "put", "put", "put", "delete", "put", "rename", "put", "put", "copy",
-		"create-upload", "put-part", partCopyKind, "complete-upload", "create-upload", "put-part",
+		"create-upload", "put-part", "copy-part", "complete-upload", "create-upload", "put-part",
 	}, kinds)
 	for path, expected := range map[string]string{
 		"overwritten": "first version", "deleted": "deleted content", "old name": "renamed content",
@@ -208,16 +191,6 @@ func requireFixtureKeys(t *testing.T, c *clustertest.Cluster) {
 	require.Contains(t, runWithKey("granted", "put", "-", "documents/new").Stderr, "permission denied")
 	require.Contains(t, runWithKey("granted", "get", "log-only/committed", "-").Stderr, "permission denied")
 	require.Contains(t, runWithKey("revoked", "get", "documents/overwritten", "-").Stderr, "permission denied")
-}
-
-// requireFixtureSecretIsEncrypted looks for the rewritten record of a key that nobody has changed since the upgrade.
-func requireFixtureSecretIsEncrypted(t *testing.T, c *clustertest.Cluster) {
-	config, err := client.LoadConfig(filepath.Join(c.Directory, "credentials", "granted.toml"))
-	require.NoError(t, err)
-	waitUntilTrue(t, "the controller's database has the encrypted secret", func() bool {
-		database, _ := os.ReadFile(filepath.Join(c.GetProcess("controller-0").DataDirectory, "etcd", "member", "snap", "db"))
-		return bytes.Contains(database, []byte(config.AccessKey+`","sealed_secret_key"`))
-	})
 }
 
 func requireFixtureAcceptsWrites(t *testing.T, c *clustertest.Cluster) {

@@ -159,7 +159,7 @@ func TestStatusIsUnavailableWhileFullDisksRefuseSaves(t *testing.T) {
 func TestStatusNamesAnExpiredS3Certificate(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
-	endpoint, certificateFile, _ := c.StartHTTPSGateway()
+	endpoint, certificateFile := c.StartHTTPSGateway()
 	subject := "gateway https-" + strings.TrimPrefix(endpoint, "https://127.0.0.1:")
 	c.WaitHealthy()
 

@@ -50,22 +50,12 @@ func TestSlotsMoveByTheirBytes(t *testing.T) {
 
 func TestSmallAllocationsLeaveTheNodesThatALargeOneFills(t *testing.T) {
 	t.Parallel()
-	checkSavesBesideFullAllocation(t, "single")
-}
-
-func TestAllocationThatFillsTheClusterLeavesSpaceForOthers(t *testing.T) {
-	t.Parallel()
-	checkSavesBesideFullAllocation(t, "auto")
-}
-
-func checkSavesBesideFullAllocation(t *testing.T, placement string) {
 	c := clustertest.Start(t, clustertest.Options{Nodes: 20, Controllers: 1, Environment: []string{"OSTRAKA_CAPACITY=32MiB"}})
 	c.WaitHealthy()
 	var allocations []*client.Allocation
 	for index := range 20 {
 		allocations = append(allocations, createAllocation(t, c, fmt.Sprint("film-", index)))
 	}
-	c.MustRun("allocation", "set", "film-0", "--placement", placement)
 	var err error
 	for index := 0; index < 200 && !errors.Is(err, client.ErrNoSpace); index++ {
 		_, err = allocations[0].Put(t.Context(), fmt.Sprint(index), newContentReader("large", 2<<20), client.PutOptions{})

@@ -20,10 +20,6 @@ func TestSystemdUnitsHaveOwnUsersAndAlwaysRestart(t *testing.T) {
 		require.NoError(t, err)
 		role := regexp.MustCompile(`ostraka-(\w+)`).FindStringSubmatch(filepath.Base(path))[1]
 		expected := []string{"User=ostraka-" + role, "UMask=0077", "Restart=always", "StartLimitIntervalSec=0"}
-		if role != "mount" {
-			// ProtectSystem=strict leaves no other directory for the audit log.
-			expected = append(expected, "LogsDirectory=ostraka-"+role)
-		}
 		require.Subset(t, strings.Split(string(content), "\n"), expected, path)
 	}
 }

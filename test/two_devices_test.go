@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,9 +88,6 @@ func (c *twoDeviceCluster) requireRefusal(name, dataPath, bulkPath, expectedMess
 	expectedHashes := hashFiles(c.t, bulkPath)
 	requireRefusedStart(c.t, c.Cluster, name, dataPath, expectedMessage, "--bulk-dir", bulkPath)
 	require.Equal(c.t, expectedHashes, hashFiles(c.t, bulkPath))
-	waitUntilTrue(c.t, "the status names the cause", func() bool {
-		return dataPath == bulkPath || strings.Contains(fmt.Sprint(getClusterStatus(c.Cluster).Findings), expectedMessage)
-	})
 }
 
 func TestUnmountedOrExchangedDeviceChangesNothing(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/picoleta/ostraka/internal/audit"
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/dashboard"
@@ -41,7 +40,6 @@ func newControllerCommand() *cobra.Command {
 	var dashboardOptions dashboardFlags
 	dashboardOptions.addFlags(command)
 	requireFlags(command, "name", "data-dir", "secrets-file", "listen", "peers")
-	useAuditLog := addAuditLogFlag(command)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
 		config.Logger, config.Monitor = logger, monitor
 		if dashboardOptions.address != "" {
@@ -51,10 +49,7 @@ func newControllerCommand() *cobra.Command {
 			}
 			defer server.Close()
 		}
-		return useAuditLog(config.Name, logger, func(log *audit.Log) error {
-			config.AuditLog = log
-			return controller.Run(ctx, config)
-		})
+		return controller.Run(ctx, config)
 	})
 }
 

@@ -73,7 +73,6 @@ Within one allocation, a copy moves no data. For local files, use put and get.`,
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "copy the files under a directory")
 	command.Flags().BoolVar(&r.Options.Target.IfAbsent, "if-absent", false, "copy only if TARGET does not exist")
 	selector.addFlags(command, "at", "read")
-	selector.reportPruneAsUnavailable(command)
 	return command
 }
 

@@ -52,10 +52,6 @@ func newDevUpCommand() *cobra.Command {
 	for _, flag := range settingFlags {
 		command.Flags().IntVar(flag.field(&settings), flag.name, *flag.field(&defaults), flag.usage)
 	}
-	command.Flags().BoolVar(&settings.HasBulkDirectories, "bulk-dirs", false, "give each node a second directory, for large fragments")
-	command.Flags().BoolVar(&settings.HasHardDisks, "hard-disks", false,
-		"give each node's bulk directory, or else its only one, the timing of a hard disk")
-	command.Flags().BoolVar(&settings.HasAuditLogs, "audit-logs", false, "give each process an audit log, as logs/NAME.audit")
 	command.Flags().BoolVar(&isDetached, "detach", false, "return once the cluster accepts writes, and leave it running")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := getDevCluster(command)
@@ -63,13 +59,6 @@ func newDevUpCommand() *cobra.Command {
 			return err
 		}
 		if manifest, err := cluster.ReadManifest(); err == nil {
-			settings.HasBulkDirectories = settings.HasBulkDirectories || manifest.Settings.HasBulkDirectories
-			if !command.Flags().Changed("audit-logs") {
-				settings.HasAuditLogs = manifest.Settings.HasAuditLogs
-			}
-			if !command.Flags().Changed("hard-disks") {
-				settings.HasHardDisks = manifest.Settings.HasHardDisks
-			}
 			for _, flag := range settingFlags {
 				if !command.Flags().Changed(flag.name) {
 					*flag.field(&settings) = *flag.field(&manifest.Settings)

@@ -58,7 +58,6 @@ var errorClasses = []struct {
 	{apply.ErrConflict, exitConflict, "Both sides of each named file are as they were. A put or get of one file, without -r, " +
 		"resolves its conflict. With --force, put -r replaces all stored files that differ, and get -r all local ones. " +
 		"Both also take one file or link."},
-	{client.ErrMirrorIncomplete, exitConflict, "Let it finish, or add --keep-incomplete to keep the files that it has copied."},
 	{client.ErrConflict, exitConflict, ""},
 	{client.ErrUnavailable, exitUnavailable, "The request was not applied. 'ostraka status' shows which processes are down."},
 	{
@@ -70,7 +69,6 @@ var errorClasses = []struct {
 		"'ostraka stat ALLOCATION' shows the oldest version. An admin keeps more with 'ostraka allocation set NAME --retention DURATION'.",
 	},
 	{client.ErrNotFound, exitNotFound, ""},
-	{client.ErrMirrorTarget, exitFailure, "Write to its source. If that is lost, an admin runs 'ostraka allocation promote NAME'."},
 	{client.ErrReadOnly, exitFailure, "An admin permits changes with 'ostraka allocation set NAME --read-only=false'."},
 	{client.ErrSnapshotLocked, exitFailure, "'ostraka snapshot list' shows when each lock ends."},
 	{client.ErrPermission, exitFailure, "Check the access key in the configuration file. An admin sees its grants with 'ostraka key list'."},

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/audit"
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 	"github.com/picoleta/ostraka/internal/gateway"
 )
@@ -38,12 +37,8 @@ func newGatewayCommand() *cobra.Command {
 		"`time` for which the gateway keeps serving after SIGTERM, while /readyz fails")
 	requireFlags(command, "name", "data-dir", "listen", "forward-listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
-	useAuditLog := addAuditLogFlag(command)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
 		config.Logger, config.Monitor = logger, monitor
-		return useAuditLog(config.Name, logger, func(log *audit.Log) error {
-			config.AuditLog = log
-			return gateway.Run(ctx, config)
-		})
+		return gateway.Run(ctx, config)
 	})
 }

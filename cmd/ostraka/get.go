@@ -66,7 +66,6 @@ and the exit code is 3. LOCAL/.ostraka holds the record of the transfers, and a 
 		"also replace the files that changed locally", "also delete the local files that were deleted in the allocation")
 	command.MarkFlagsMutuallyExclusive("delete", "no-record")
 	selector.addFlags(command, "at", "read")
-	selector.reportPruneAsUnavailable(command)
 	return command
 }
 

@@ -45,7 +45,6 @@ save fails with ESTALE, and is kept beside the file as NAME.conflict-AUTHOR-TIME
 	flags.StringVar(&config.CacheDirectory, cacheDirectoryFlag, "",
 		"`directory` for cached content and for the content of failed saves (default ~/.cache/ostraka/mount)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "limit on the cached content in that directory; 0 caches only in memory")
-	flags.BoolVar(&config.UsesDirectReads, "direct-reads", false, "bypass the kernel's cache for large files; faster only for large reads")
 	flags.DurationVar(&config.Timeout, "timeout", mount.DefaultTimeout, "`time` for which a call waits for a quorum before it gets EIO")
 	flags.BoolVar(&shouldDetach, "detach", false, "return once the directory is mounted, and log to "+mountLogName+" in the cache directory")
 

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -13,13 +13,12 @@ import (
 )
 
 func newMoveCommand() *cobra.Command {
-	var ifAbsent, isNonAtomic bool
+	var ifAbsent bool
 	command := &cobra.Command{
 		Use:   "mv SOURCE TARGET",
 		Short: "Rename a file or a directory atomically, within one allocation",
 		Long: `Rename a file or a directory as one version. A TARGET that is an allocation or ends with a slash gets the name of SOURCE appended.
-Files at the new paths are replaced, unless --if-absent is set.
-With --no-atomic, a directory may have any number of files, and takes several versions. Repeat the command after an interruption.`,
+Files at the new paths are replaced, unless --if-absent is set.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeRemote, completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -32,7 +31,7 @@ With --no-atomic, a directory may have any number of files, and takes several ve
 			}
 			return writeRemote(command, arguments[0], func(allocation *client.Allocation, source string) error {
 				target = storedtree.ResolveTarget(source, target)
-				result, err := renamePath(command, allocation, source, target, ifAbsent, isNonAtomic)
+				result, err := renamePath(command.Context(), allocation, source, target, ifAbsent)
 				if err != nil {
 					return err
 				}
@@ -44,15 +43,10 @@ With --no-atomic, a directory may have any number of files, and takes several ve
 		},
 	}
 	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "rename only if TARGET does not exist")
-	command.Flags().BoolVar(&isNonAtomic, "no-atomic", false, "move a directory of any size, as several versions")
-	command.MarkFlagsMutuallyExclusive("if-absent", "no-atomic")
 	return command
 }
 
-func renamePath(
-	command *cobra.Command, allocation *client.Allocation, source, target string, ifAbsent, isNonAtomic bool,
-) (client.ChangeResult, error) {
-	ctx := command.Context()
+func renamePath(ctx context.Context, allocation *client.Allocation, source, target string, ifAbsent bool) (client.ChangeResult, error) {
 	isFile, err := storedtree.HasFile(ctx, allocation, source)
 	if err != nil {
 		return client.ChangeResult{}, err
@@ -90,23 +84,6 @@ func renamePath(
 	if err := checkTarget(); err != nil {
 		return client.ChangeResult{}, err
 	}
-	source, target = storedtree.MakePrefix(source), storedtree.MakePrefix(target)
-	if isNonAtomic {
-		return moveInSteps(command, allocation, source, target)
-	}
-	result, err := allocation.RenamePrefix(ctx, source, target, client.RenamePrefixOptions{IfAbsent: ifAbsent})
-	if errors.Is(err, client.ErrTooManyFiles) {
-		err = fmt.Errorf("%w; add --no-atomic to move the files as several versions", err)
-	}
-	return result, err
-}
-
-func moveInSteps(command *cobra.Command, allocation *client.Allocation, source, target string) (client.ChangeResult, error) {
-	progress := startProgress(command)
-	defer progress.stop()
-	result, err := allocation.MovePrefix(command.Context(), source, target, client.MovePrefixOptions{OnProgress: progress.AddDone})
-	if err != nil && result.FileCount > 0 {
-		err = fmt.Errorf("%w; %d files are moved, and repeating the command moves the others", err, result.FileCount)
-	}
-	return result, err
+	return allocation.RenamePrefix(ctx, storedtree.MakePrefix(source), storedtree.MakePrefix(target),
+		client.RenamePrefixOptions{IfAbsent: ifAbsent})
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/picoleta/ostraka/internal/audit"
-	"github.com/picoleta/ostraka/internal/base/emulateddisk"
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/node/scrub"
@@ -32,13 +30,8 @@ func newNodeCommand() *cobra.Command {
 		"repair-throttle", "limit on background repair: adaptive, off, or a fixed share of one core, such as 0.25")
 	flags.DurationVar(&config.Repair.ScrubInterval, "scrub-interval", scrub.DefaultInterval,
 		"time between the starts of two background scrubs")
-	flags.Var((*byteSize)(&config.EmulatedDisk.BytesPerSecond), "emulated-bandwidth",
-		"for benchmarks: slow --bulk-dir, or else --data-dir, to a hard disk that transfers this `size` each second")
-	flags.DurationVar(&config.EmulatedDisk.SeekTime, "emulated-seek-time", emulateddisk.HardDisk.SeekTime,
-		"`duration` of a random operation with --emulated-bandwidth")
 	requireFlags(command, "name", "data-dir", "listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
-	useAuditLog := addAuditLogFlag(command)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
 		if t := config.Collection; min(cmp.Or(t.MinRetention, time.Second), t.Staging, t.Upload, cmp.Or(t.LostFile, time.Second)) < time.Second {
 			return newUsageError("--min-retention, --staging-timeout, --upload-timeout and --lost-file-timeout must each be at least 1s")
@@ -47,10 +40,7 @@ func newNodeCommand() *cobra.Command {
 			return newUsageError("--scrub-interval is %v, expected a positive duration", config.Repair.ScrubInterval)
 		}
 		config.Logger, config.Monitor = logger, monitor
-		return useAuditLog(config.Name, logger, func(log *audit.Log) error {
-			config.AuditLog = log
-			return nodeserver.Run(ctx, config)
-		})
+		return nodeserver.Run(ctx, config)
 	})
 }
 

@@ -14,8 +14,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-
-	"github.com/picoleta/ostraka/internal/base/jsontext"
 )
 
 const jsonFlag = "json"
@@ -28,7 +26,7 @@ func isJSONRequested(command *cobra.Command) bool {
 // printResult prints value as JSON if --json is set, and otherwise calls writeText, aligning its tab-separated columns.
 func printResult(command *cobra.Command, value any, writeText func(io.Writer)) error {
 	if isJSONRequested(command) {
-		encoded, err := jsontext.Marshal(value)
+		encoded, err := marshalJSON(value)
 		if err == nil {
 			encoded, err = json.MarshalIndent(json.RawMessage(encoded), "", "  ")
 		}
@@ -82,7 +80,7 @@ func writeJSONArray[T any](output io.Writer, items iter.Seq2[T, error]) error {
 		if err != nil {
 			return err
 		}
-		encoded, err := jsontext.Marshal(item)
+		encoded, err := marshalJSON(item)
 		if err != nil {
 			return err
 		}

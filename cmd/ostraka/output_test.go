@@ -8,13 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/base/jsontext"
 )
 
 func TestNamesThatAreNotUTF8StayDistinct(t *testing.T) {
 	require.Equal(t, "sc\\xe8ne \uFFFD", escapeText("sc\xe8ne \uFFFD"))
 	entry := &client.Entry{FileInfo: client.FileInfo{Path: "sc\xe8ne", Attributes: map[string]string{"\xff": "\U0010FFE8"}}}
-	encoded, err := jsontext.Marshal([]any{entry})
+	encoded, err := marshalJSON([]any{entry})
 	require.NoError(t, err)
 	require.Contains(t, string(encoded), "sc\U0010FFE8ne")
 	require.Contains(t, string(encoded), "\"\U0010FFFF\":\"\U0010FFF4\U0010FF8F\U0010FFBF\U0010FFA8\"")

@@ -66,31 +66,21 @@ func removeTree(ctx context.Context, allocation *client.Allocation, path string)
 	if err != nil {
 		return client.ChangeResult{}, err
 	}
-	return deleteTree(ctx, batchDeleter{allocation}, path, isFile)
+	return deleteTree(ctx, allocation, path, isFile)
 }
 
-// treeDeleter is the part of batchDeleter that deleteTree uses.
+// treeDeleter is the part of client.Allocation that deleteTree uses.
 type treeDeleter interface {
 	DeletePrefix(ctx context.Context, prefix string) (client.ChangeResult, error)
 	Delete(ctx context.Context, path string, options client.DeleteOptions) (uint64, error)
 	ListPage(ctx context.Context, options client.ListOptions) (client.Page, error)
-	deleteEntries(ctx context.Context, entries []client.Entry) (version uint64, err error)
-}
-
-type batchDeleter struct{ *client.Allocation }
-
-func (d batchDeleter) deleteEntries(ctx context.Context, entries []client.Entry) (uint64, error) {
-	batch := d.NewBatch()
-	for _, entry := range entries {
-		batch.Delete(entry.Path, client.DeleteOptions{IgnoreMissing: true})
-	}
-	return batch.Commit(ctx)
+	NewBatch() *client.Batch
 }
 
 // deleteTree may need several writes, so its error counts the files that were deleted before it.
 func deleteTree(ctx context.Context, allocation treeDeleter, path string, isFile bool) (result client.ChangeResult, err error) {
 	result, err = allocation.DeletePrefix(ctx, storedtree.MakePrefix(path))
-	if errors.Is(err, client.ErrTooManyFiles) || errors.Is(err, client.ErrNoSpace) {
+	if errors.Is(err, client.ErrTooManyFiles) {
 		result, err = deleteInBatches(ctx, allocation, storedtree.MakePrefix(path))
 	}
 	if storedtree.IsMissingFile(err) && (isFile || path == "") {
@@ -107,17 +97,16 @@ func deleteTree(ctx context.Context, allocation treeDeleter, path string, isFile
 	return result, err
 }
 
-// deleteInBatches halves a batch whose records do not fit on full members. Those reclaim most of that space before the next.
 func deleteInBatches(ctx context.Context, allocation treeDeleter, prefix string) (result client.ChangeResult, err error) {
 	options := client.ListOptions{Prefix: prefix}
 	for {
 		page, err := allocation.ListPage(ctx, options)
 		if err == nil && len(page.Entries) > 0 {
-			result.Version, err = allocation.deleteEntries(ctx, page.Entries)
-		}
-		if errors.Is(err, client.ErrNoSpace) && len(page.Entries) > 1 {
-			options.PageSize = len(page.Entries) / 2
-			continue
+			batch := allocation.NewBatch()
+			for _, entry := range page.Entries {
+				batch.Delete(entry.Path, client.DeleteOptions{IgnoreMissing: true})
+			}
+			result.Version, err = batch.Commit(ctx)
 		}
 		if err != nil {
 			return result, err

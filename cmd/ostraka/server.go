@@ -17,9 +17,6 @@ import (
 // maxHeapHeadroom is the most garbage that a busy process with a small live heap accumulates between collections.
 const maxHeapHeadroom = 256 << 20
 
-// maxControllerHeapHeadroom is lower, because no save or open waits for a controller's collections.
-const maxControllerHeapHeadroom = 32 << 20
-
 // finishServerCommand makes command run serve until a signal arrives. It adds
 // the flags that all servers share, and binds every flag to the environment.
 func finishServerCommand(command *cobra.Command, serve func(context.Context, *slog.Logger, *monitoring.Monitor) error) *cobra.Command {
@@ -38,11 +35,7 @@ func finishServerCommand(command *cobra.Command, serve func(context.Context, *sl
 			return err
 		}
 		slog.SetDefault(logger)
-		if command.Name() == "controller" {
-			gctuner.Start(maxControllerHeapHeadroom)
-		} else {
-			gctuner.Start(maxHeapHeadroom)
-		}
+		gctuner.Start(maxHeapHeadroom)
 		// Tools send SIGHUP to make a server reload, and a supervisor does not restart a process that it ends.
 		signal.Ignore(syscall.SIGHUP)
 		ctx, stop := cancelOnSignal(command.Context())

@@ -15,10 +15,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 )
 
-const (
-	reconnectInterval  = 200 * time.Millisecond
-	maxListedFileCount = 10
-)
+const reconnectInterval = 200 * time.Millisecond
 
 func newStatusCommand() *cobra.Command {
 	var mustBeHealthy bool
@@ -93,10 +90,6 @@ func describeTolerableLosses(status *client.Status) string {
 
 func writeStatus(output io.Writer, status *client.Status) {
 	fmt.Fprintf(output, "health:\t%s\n", status.Health)
-	if outage := status.Outage; outage != nil {
-		fmt.Fprintf(output, "outage:\t%s\naffected:\t%s\nrebuild:\t%s\nnext step:\t%s\n",
-			escapeText(outage.Loss), escapeText(outage.Effect), escapeText(outage.Rebuild), escapeText(outage.NextStep))
-	}
 	for _, finding := range status.Findings {
 		label := "cause"
 		if finding.IsNotice() {
@@ -104,11 +97,7 @@ func writeStatus(output io.Writer, status *client.Status) {
 		}
 		fmt.Fprintf(output, "%s:\t%s\n", label, escapeText(finding.String()))
 	}
-	if count := len(status.UnrebuildableFiles); count > maxListedFileCount {
-		fmt.Fprintf(output, "cannot rebuild:\t%d files or versions, which `ostraka repair status` lists\n", count)
-	} else {
-		writeUnrebuildableFiles(output, status.UnrebuildableFiles)
-	}
+	writeUnrebuildableFiles(output, status.UnrebuildableFiles)
 	if status.LostFiles+status.LostEarlierVersions > 0 {
 		fmt.Fprintf(output, "lost:\t%d current files or upload parts, %d earlier versions\n", status.LostFiles, status.LostEarlierVersions)
 	}

@@ -38,19 +38,6 @@ func (s *versionSelector) isSet() bool {
 	return s.versionFlag.Changed || s.timeFlag.Changed || s.snapshotFlag.Changed
 }
 
-// reportPruneAsUnavailable wraps the RunE of a command that selects the current version itself if no flag is set.
-// A prune of that version must not be "not found", because the paths may have newer files.
-func (s *versionSelector) reportPruneAsUnavailable(command *cobra.Command) {
-	run := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		err := run(command, arguments)
-		if s.isSet() || !errors.Is(err, client.ErrVersionPruned) || errors.Is(err, client.ErrUnavailable) {
-			return err
-		}
-		return fmt.Errorf("%w: the version that the command read was superseded and pruned meanwhile: %w", client.ErrUnavailable, err)
-	}
-}
-
 // resolveVersion returns the selected version if the allocation retains it, or the current one if no flag is set.
 func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client.Allocation) (uint64, error) {
 	if s.snapshotFlag.Changed {

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/base/jsontext"
 )
 
 func newWatchCommand() *cobra.Command {
@@ -34,20 +33,16 @@ To resume, pass --since with the version of the last line that has "last_of_vers
 
 func printEvents(command *cobra.Command, allocation *client.Allocation, prefix string, sinceVersion uint64) error {
 	for event, err := range allocation.Watch(command.Context(), prefix, sinceVersion) {
+		var encoded []byte
 		if err == nil {
-			err = printJSONLine(command, event)
+			encoded, err = marshalJSON(event)
+		}
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), escapeText(string(encoded)))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func printJSONLine(command *cobra.Command, value any) error {
-	encoded, err := jsontext.Marshal(value)
-	if err == nil {
-		_, err = fmt.Fprintln(command.OutOrStdout(), escapeText(string(encoded)))
-	}
-	return err
 }

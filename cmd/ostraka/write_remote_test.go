@@ -19,7 +19,7 @@ import (
 
 // largeDirectory is an allocation whose directories exceed the limit of an atomic change, and are listed one file at a time.
 type largeDirectory struct {
-	batchDeleter
+	*client.Allocation
 	beforeLaterPage func()
 }
 
@@ -46,8 +46,7 @@ func TestWriteRemote(t *testing.T) {
 		f.PutFile("frames/b", nil)
 		command.SetContext(t.Context())
 		err := writeRemote(command, "removal/frames", func(allocation *client.Allocation, path string) error {
-			directory := largeDirectory{batchDeleter{allocation}, func() { f.PutFile("frames/aa", []byte("new")) }}
-			_, err := deleteTree(t.Context(), directory, path, false)
+			_, err := deleteTree(t.Context(), largeDirectory{allocation, func() { f.PutFile("frames/aa", []byte("new")) }}, path, false)
 			return err
 		})
 		require.ErrorIs(t, err, client.ErrConcurrentWrite)

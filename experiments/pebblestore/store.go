@@ -118,14 +118,6 @@ func (s *Store) ReadFragment(key []byte) ([]byte, error) {
 	return nil, kv.ErrFragmentAbsent
 }
 
-// ReadFragmentSpans implements kv.Store.
-func (s *Store) ReadFragmentSpans(key []byte, spans kv.Spans) ([]byte, error) {
-	return kv.CutSpans(s, key, spans)
-}
-
-// IsOnBulkDevice implements kv.Store.
-func (*Store) IsOnBulkDevice([]byte) bool { return false }
-
 // NewSnapshot implements kv.Store.
 func (s *Store) NewSnapshot() kv.Snapshot { return snapshot{reader{s.db.NewSnapshot()}} }
 

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -30,10 +29,7 @@ type BaseVersion struct {
 func (b BaseVersion) hasVersion() bool { return b.allocation != cluster.AllocationID{} }
 
 // readBaseVersion returns the base version of a write that began at startedAt. path is empty for a write to several paths.
-// observeTarget, unless nil, gets the allocation and the locations of each answer. It must not block.
-func (c Call) readBaseVersion(
-	ctx context.Context, path string, startedAt time.Time, observeTarget func(BaseVersion),
-) (base BaseVersion, err error) {
+func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.Time) (base BaseVersion, err error) {
 	// A read of one path does not wait for the undecided writes to others.
 	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: true, WithLocations: true}
 	if path == "" {
@@ -44,15 +40,9 @@ func (c Call) readBaseVersion(
 	}
 	// Staged blobs go to the ID that this read finds, so it checks the write grant.
 	err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) error {
-		defer c.recordRead(id, c.engine.env.Clock.GetElapsed())
+		defer c.recordRead(c.engine.env.Clock.GetElapsed())
 		read, err := wait.ForCallback(ctx, func(done func(*coordinator.ReadResult, error)) {
-			options := coordinator.ReadOptions{Query: query, Deadline: c.getRefusalTime()}
-			c.engine.router.GetCoordinator(id).ReadBaseInSteps(options, c.engine.convertToElapsed(startedAt), func(answer *history.Answer) {
-				locations := selectOpenLocations(answer.Locations)
-				if c.engine.locations.SetLocations(id, locations); observeTarget != nil && !answer.Deleted {
-					observeTarget(BaseVersion{allocation: id, locations: locations})
-				}
-			}, done)
+			c.engine.router.GetCoordinator(id).ReadWithBase(query, c.engine.convertToElapsed(startedAt), done)
 		})
 		if err != nil {
 			return err
@@ -60,8 +50,7 @@ func (c Call) readBaseVersion(
 		if read.Answer.Deleted {
 			return ErrAllocationNotFound
 		}
-		c.engine.loadGroups(ctx, read.Answer.Locations)
-		base = BaseVersion{startedAt: startedAt, allocation: id, found: read.Base, locations: selectOpenLocations(read.Answer.Locations)}
+		base = BaseVersion{startedAt: startedAt, allocation: id, found: read.Base, locations: read.Answer.Locations}
 		return nil
 	})
 	return base, err
@@ -69,7 +58,7 @@ func (c Call) readBaseVersion(
 
 // ReadVersionAt returns the version above which a change of path overlaps a write that began at startedAt.
 func (c Call) ReadVersionAt(ctx context.Context, path string, startedAt time.Time) (uint64, error) {
-	base, err := c.readBaseVersion(ctx, path, startedAt, nil)
+	base, err := c.readBaseVersion(ctx, path, startedAt)
 	return base.found.Version, err
 }
 
@@ -78,7 +67,7 @@ func (c Call) ReadVersionAt(ctx context.Context, path string, startedAt time.Tim
 func (c Call) BeginWrite(ctx context.Context, path string) (_ *Handle, err error) {
 	begun := *c.Handle
 	if begun.base = c.getBase(); !begun.base.hasVersion() {
-		begun.base, err = c.readBaseVersion(ctx, path, c.getStartTime(), nil)
+		begun.base, err = c.readBaseVersion(ctx, path, c.getStartTime())
 	}
 	return &begun, TranslateError(err)
 }
@@ -114,10 +103,6 @@ type BaseTracker struct {
 	startedAt time.Time
 	timer     *time.Timer
 
-	// isAnswered is closed when target is set, by the first answer or by the end of the read.
-	isAnswered chan struct{}
-	target     BaseVersion
-	targetOnce sync.Once
 	// isRead is closed when base and err are set.
 	isRead chan struct{}
 	base   BaseVersion
@@ -127,7 +112,6 @@ type BaseTracker struct {
 // startBaseTracker begins the read after baseReadDelay.
 func (c Call) startBaseTracker(ctx context.Context, path string) *BaseTracker {
 	t := &BaseTracker{ctx: ctx, call: c, path: path, startedAt: c.getStartTime(), isRead: make(chan struct{})}
-	t.isAnswered = make(chan struct{})
 	t.timer = time.AfterFunc(baseReadDelay, t.readBase)
 	return t
 }
@@ -144,53 +128,16 @@ func (t *BaseTracker) readBase() {
 		// Commit prefers the handle's version, so the read only confirms the allocation's ID.
 		startedAt = time.Now()
 	}
-	t.base, t.err = t.call.readBaseVersion(t.ctx, t.path, startedAt, t.setTarget)
-	t.setTarget(t.base)
-}
-
-func (t *BaseTracker) setTarget(target BaseVersion) {
-	t.targetOnce.Do(func() {
-		t.target = target
-		close(t.isAnswered)
-	})
-}
-
-func (t *BaseTracker) hasTarget() bool {
-	select {
-	case <-t.isAnswered:
-		return true
-	default:
-		return false
-	}
-}
-
-// awaitTarget does not wait for the further reads that can improve the base version. The write's coordinator can find that too.
-func (t *BaseTracker) awaitTarget(ctx context.Context) (BaseVersion, error) {
-	select {
-	case <-t.isAnswered:
-		if t.target.hasVersion() {
-			return t.target, nil
-		}
-	case <-ctx.Done():
-	}
-	return t.awaitBase(ctx)
-}
-
-func (t *BaseTracker) startRead() {
-	if t.timer.Stop() {
-		go t.readBase()
-	}
+	t.base, t.err = t.call.readBaseVersion(t.ctx, t.path, startedAt)
 }
 
 // requireBase begins the read at once if it has not begun, and waits for it. Calls may be concurrent.
 func (c Call) requireBase(ctx context.Context, t *BaseTracker) (BaseVersion, error) {
 	// The read of a batch belongs to another call.
-	defer c.recordWait(c.engine.env.Clock.GetElapsed())
-	t.startRead()
-	return t.awaitBase(ctx)
-}
-
-func (t *BaseTracker) awaitBase(ctx context.Context) (BaseVersion, error) {
+	defer c.recordRead(c.engine.env.Clock.GetElapsed())
+	if t.timer.Stop() {
+		go t.readBase()
+	}
 	select {
 	case <-t.isRead:
 		return t.base, t.err

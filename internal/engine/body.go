@@ -18,28 +18,21 @@ type bodyReader struct {
 	source       io.Reader
 	declaredSize int64
 	size         int64
-	// err is the end or the first failure of the body. A repeated upload must get it again.
-	err error
+	isEOF        bool
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
-	if r.err != nil {
-		return 0, r.err
+	if r.isEOF {
+		return 0, io.EOF
 	}
-	readCount, err := r.readSource(buffer)
-	r.err = err
-	return readCount, err
-}
-
-func (r *bodyReader) readSource(buffer []byte) (int, error) {
 	readCount, err := r.source.Read(buffer)
 	r.size += int64(readCount)
 	// Only io.EOF itself is a regular end; a wrapped one reports a truncation.
-	isEOF := err == io.EOF
-	if err != nil && !isEOF {
+	r.isEOF = err == io.EOF
+	if err != nil && !r.isEOF {
 		return readCount, fmt.Errorf("read body: %w", err)
 	}
-	if err := checkSize(r.size, r.declaredSize, isEOF); err != nil {
+	if err := checkSize(r.size, r.declaredSize, r.isEOF); err != nil {
 		return readCount, err
 	}
 	return readCount, err

@@ -21,7 +21,7 @@ type Mutation struct {
 	Operation history.Operation
 	// payloads has the content of each inline blob, in the order of the changes.
 	payloads [][]byte
-	// bodies belong to one allocation.
+	// bodies belong to Base.allocation.
 	bodies []*transfer.StagedBody
 	Base   BaseVersion
 	// allocation is the target of the latest commit attempt.
@@ -56,9 +56,7 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 	case err != nil:
 		err = MakeInvalidError("%v", err)
 	case m.Base.hasVersion():
-		result, err = c.commitToID(ctx, m.Base.allocation, m)
-	case len(m.bodies) > 0:
-		result, err = c.commitToID(ctx, m.bodies[0].Allocation, m)
+		result, err = c.commitToBase(ctx, m)
 	default:
 		result, err = c.commitToName(ctx, m)
 	}
@@ -79,13 +77,13 @@ func (c Call) commitToName(ctx context.Context, m *Mutation) (result history.Res
 	return result, err
 }
 
-// commitToID does not follow the name to a later allocation, which has neither the base version nor the staged content.
-func (c Call) commitToID(ctx context.Context, id cluster.AllocationID, m *Mutation) (result history.Result, err error) {
+// commitToBase does not follow the name to a later allocation, in which the base version has no meaning.
+func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Result, err error) {
 	if c.key != nil {
-		err = c.engine.control.AuthorizeKey(ctx, c.key, api.Permission{Allocation: id, Access: api.AccessWrite, Scope: c.scope})
+		err = c.engine.control.AuthorizeKey(ctx, c.key, m.Base.allocation, api.AccessWrite)
 	}
 	if err = cmp.Or(c.checkWritable(), err); err == nil {
-		result, err = c.CommitTo(ctx, id, m)
+		result, err = c.CommitTo(ctx, m.Base.allocation, m)
 	}
 	if errors.Is(err, ErrAllocationNotFound) {
 		c.engine.control.InvalidateAllocation(c.name)
@@ -93,7 +91,8 @@ func (c Call) commitToID(ctx context.Context, id cluster.AllocationID, m *Mutati
 	return result, err
 }
 
-func (c Call) commitMutation(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
+// CommitTo is Commit of a valid operation to a resolved ID. It checks no grant, and frees no blob after an error.
+func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
 	if err := runCommitCheck(ctx, &m.Operation); err != nil {
 		return history.Result{}, err
 	}
@@ -103,9 +102,6 @@ func (c Call) commitMutation(ctx context.Context, id cluster.AllocationID, m *Mu
 		write.Submission.InitStartTime(c.engine.convertToElapsed(m.Base.startedAt))
 	}
 	result, err := c.commitWrite(ctx, c.engine.router, write)
-	if err == nil {
-		c.engine.locations.SetShortOfRoom(id, result.IsShortOfRoom)
-	}
 	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
 		err = ConvertStatus(history.Status(status))
 	} else if err == nil && result.Status != history.StatusOK {

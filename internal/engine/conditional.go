@@ -61,8 +61,6 @@ func (c Call) CommitConditional(ctx context.Context, id cluster.AllocationID, m 
 	write := m.makeWrite()
 	write.Submission.Operation.BaseVersion, write.Submission.BaseVersionFixed = history.NoBaseVersion, true
 	write.RetryDeadline = c.engine.env.Clock.GetElapsed() + timeout
-	locations, _ := c.engine.locations.GetLocations(id)
-	write.Submission.AcceptChecks.Shared = len(locations) == 0
 	var result history.Result
 	// The router does not repeat the read that precedes a write with shared content.
 	err := RepeatWhileUnavailable(ctx, timeout, func() (err error) {

@@ -2,14 +2,12 @@ package engine
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
-	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -25,7 +23,6 @@ const (
 // mapSource is the part of api.Client that a directory uses.
 type mapSource interface {
 	GetMap() *cluster.Map
-	GetGroup(id cluster.GroupID) *cluster.Group
 	Refresh(ctx context.Context) error
 }
 
@@ -83,7 +80,7 @@ func (d *directory) GetGroup(id cluster.GroupID) *cluster.Group {
 	if fallback == nil || fallback.baseMap != clusterMap {
 		group := clusterMap.Groups[id]
 		if group == nil || !isOverdue {
-			return d.source.GetGroup(id)
+			return group
 		}
 		fallback = &groupFallback{baseMap: clusterMap}
 		fallback.group.Store(group)
@@ -135,19 +132,4 @@ func (f *groupFallback) applyReply(group cluster.Group, reply *wire.FetchGroupRe
 	if unchangedCount >= cluster.DataCount && group.Epoch > f.group.Load().Epoch {
 		f.group.Store(&group)
 	}
-}
-
-// selectOpenLocations returns a copy with those that take new blobs.
-func selectOpenLocations(locations []history.Location) []history.Location {
-	return slices.DeleteFunc(slices.Clone(locations), func(location history.Location) bool { return location.Weight == 0 })
-}
-
-// loadGroups adds the groups of locations to the map. An upload passes over those that it lacks,
-// and a download may first need one during an outage of the controllers.
-func (e *Engine) loadGroups(ctx context.Context, locations []history.Location) {
-	var ids []cluster.GroupID
-	for _, location := range locations {
-		ids = append(ids, location.ID.Group)
-	}
-	e.control.LoadGroups(ctx, ids...)
 }

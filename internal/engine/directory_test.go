@@ -22,10 +22,6 @@ type partitionedCluster struct {
 	cachedMap, memberMap *cluster.Map
 }
 
-func (c *partitionedCluster) GetGroup(id cluster.GroupID) *cluster.Group {
-	return c.cachedMap.Groups[id]
-}
-
 func (c *partitionedCluster) GetMap() *cluster.Map        { return c.cachedMap }
 func (*partitionedCluster) Refresh(context.Context) error { return api.ErrUnavailable }
 

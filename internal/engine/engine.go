@@ -18,7 +18,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/blobcache"
-	"github.com/picoleta/ostraka/internal/engine/feed"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/engine/spreading"
 	"github.com/picoleta/ostraka/internal/engine/staging"
@@ -61,7 +60,6 @@ type Engine struct {
 	gateways *rpc.Pool[cluster.GatewayID]
 	env      *wire.Environment
 	router   *router.Router
-	watches  *feed.Hub
 	stager   *staging.Stager
 	placer   *spreading.Placer
 	cache    *blobcache.Cache
@@ -99,13 +97,11 @@ func New(config Config) *Engine {
 	e.stager = staging.NewStager(e.env)
 	routerConfig := router.Config{
 		Environment: e.env, Gateways: e.gateways, ListGateways: control.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,
-		CountBytesInTransit: e.nodes.CountBytesInTransit,
 	}
 	if self := config.Credentials.Self; self.Role == security.RoleGateway {
 		routerConfig.Self.Gateway = cluster.GatewayID(self.ID)
 	}
 	e.router = router.New(routerConfig)
-	e.watches = feed.NewHub(e.env, e.router.GetCoordinator)
 	e.placer = spreading.NewPlacer(spreading.Config{Environment: e.env, Stager: e.stager, Router: e.router, StartTask: e.startCleanup})
 	return e
 }

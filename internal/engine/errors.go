@@ -43,9 +43,6 @@ var (
 	ErrSnapshotNotFound error = &causeError{ErrNotFound, history.StatusNoSuchSnapshot.String()}
 	ErrSnapshotLocked   error = &causeError{ErrPermission, "permission denied: " + history.StatusSnapshotLocked.String()}
 	ErrReadOnly         error = &causeError{ErrPermission, "permission denied: " + history.StatusReadOnly.String()}
-	ErrMirrorTarget     error = &causeError{ErrReadOnly, "permission denied: " + history.StatusMirrorTarget.String()}
-	ErrMirrorEnded      error = &causeError{ErrConflict, "mirror has ended"}
-	ErrMirrorIncomplete error = &causeError{ErrConflict, "the mirror has not completed its first copy"}
 )
 
 // The causes that are specific to multipart uploads. Each also matches its class.
@@ -73,7 +70,6 @@ var internalErrors = []struct{ internal, public error }{
 	{wire.ErrUnavailable, ErrUnavailable},
 	{wire.ErrPermission, ErrPermission},
 	{wire.ErrNoSpace, ErrNoSpace},
-	{wire.ErrPurged, ErrAllocationNotFound},
 	{api.ErrOutcomeUnknown, ErrOutcomeUnknown},
 	{api.ErrUnavailable, ErrUnavailable},
 	{api.ErrTooFewNodes, ErrUnavailable},
@@ -134,7 +130,6 @@ var statusErrors = map[history.Status]error{
 	history.StatusSnapshotLocked:    ErrSnapshotLocked,
 	history.StatusNotSnapshotOwner:  fmt.Errorf("%w: %s", ErrPermission, history.StatusNotSnapshotOwner),
 	history.StatusReadOnly:          ErrReadOnly,
-	history.StatusMirrorTarget:      ErrMirrorTarget,
 	history.StatusCanceled:          errRequestCanceled,
 	history.StatusTooLarge:          ErrTooLarge,
 }

@@ -130,22 +130,6 @@ func (h *Handle) DelayCallsToNodes(wait func()) {
 	h.engine.env.Transport = delayingTransport{h.engine.env.Transport, wait}
 }
 
-// observedTransport calls observe before it sends a request.
-type observedTransport struct {
-	wire.Transport
-	observe func(wire.Request)
-}
-
-func (o observedTransport) Call(node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
-	o.observe(request)
-	o.Transport.Call(node, class, request, reply, done)
-}
-
-// ObserveRequests must precede the engine's first read or write.
-func (h *Handle) ObserveRequests(observe func(wire.Request)) {
-	h.engine.env.Transport = observedTransport{h.engine.env.Transport, observe}
-}
-
 // steppedTransport moves the members' clocks back by step.
 type steppedTransport struct {
 	wire.Transport
@@ -200,14 +184,6 @@ func (c *conflictTransport) Call(node cluster.NodeID, class wire.TrafficClass, r
 
 // GetProgressTime hides the progress of the connections, which a lost node would not make.
 func (*conflictTransport) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }
-
-// GetContactTime hides the pings, which a lost node would not answer.
-func (c *conflictTransport) GetContactTime(node cluster.NodeID) time.Duration {
-	if node <= c.lastLostNode && c.hasConflict.Load() {
-		return 0
-	}
-	return c.Transport.GetContactTime(node)
-}
 
 func isConflictOutcome(outcome history.Outcome) bool {
 	return len(outcome.Results) > 0 && outcome.Results[0].Status == history.StatusConflict

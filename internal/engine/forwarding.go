@@ -12,9 +12,9 @@ import (
 )
 
 // ServeForwardedWrites coordinates the writes that arrive on a plain TCP listener until ctx ends,
-// and then lets those in progress finish. wrap may add to the handling of each connection.
-func (e *Engine) ServeForwardedWrites(ctx context.Context, listener net.Listener, wrap func(rpc.Acceptor) rpc.Acceptor) error {
-	server := rpc.NewServer(rpc.ServerConfig{TLS: e.credentials.NewServerConfig(), Accept: wrap(e.acceptForwarder), Logger: e.logger})
+// and then lets those in progress finish.
+func (e *Engine) ServeForwardedWrites(ctx context.Context, listener net.Listener) error {
+	server := rpc.NewServer(rpc.ServerConfig{TLS: e.credentials.NewServerConfig(), Accept: e.acceptForwarder, Logger: e.logger})
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {
@@ -29,5 +29,5 @@ func (e *Engine) acceptForwarder(ctx context.Context, state tls.ConnectionState,
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
 	}
-	return forward.NewHandler(ctx, e.router, e.watches, peer, e.control)
+	return forward.NewHandler(ctx, e.router, peer, e.control)
 }

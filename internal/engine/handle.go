@@ -3,10 +3,8 @@ package engine
 import (
 	"time"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
-	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -17,8 +15,6 @@ type Handle struct {
 	author string
 	// key is nil if the nodes check the grants.
 	key *api.Key
-	// scope is the part of the allocation for which key needs a grant. The creator of the handle uses no other part.
-	scope api.Scope
 	// version is nil unless the handle comes from AtVersion.
 	version *uint64
 	// base is zero unless the handle comes from BeginWrite.
@@ -38,8 +34,8 @@ func (e *Engine) NewHandle(name string) *Handle {
 
 // NewRequestHandle returns a handle for one request of key, which the caller has authenticated. The history attributes writes to key,
 // and each call checks its grant on the allocation that the name then has. All calls on the handle share requestDeadline.
-func (e *Engine) NewRequestHandle(name string, key *api.Key, scope api.Scope, requestDeadline *deadline.Deadline) *Handle {
-	return &Handle{engine: e, name: name, author: key.ID, key: key, scope: scope, requestDeadline: requestDeadline}
+func (e *Engine) NewRequestHandle(name string, key *api.Key, requestDeadline *deadline.Deadline) *Handle {
+	return &Handle{engine: e, name: name, author: key.ID, key: key, requestDeadline: requestDeadline}
 }
 
 // GetName returns the allocation's name.
@@ -103,21 +99,7 @@ func (h *Handle) BeginCall() Call {
 // WithHandle continues the call on another handle, such as the source of a copy.
 func (c Call) WithHandle(other *Handle) Call { return Call{other, c.deadline} }
 
-// recordRead follows a wait for a read quorum of the allocation id that began at the elapsed time start.
-func (c Call) recordRead(id cluster.AllocationID, start time.Duration) {
-	now := c.engine.env.Clock.GetElapsed()
-	c.deadline.RecordRead(start, now)
-	if c.deadline.GetTime(now) <= now+deadline.Timeout-coordinator.ContactDelay {
-		c.deadline.RecordContact(coordinator.FindQuorumContact(c.engine.env, id.Group))
-	}
-}
-
-// recordWait is recordRead for a wait that leaves the contact with a quorum to the next step.
-func (c Call) recordWait(start time.Duration) {
+// recordRead follows a wait for a read quorum that began at the elapsed time start.
+func (c Call) recordRead(start time.Duration) {
 	c.deadline.RecordRead(start, c.engine.env.Clock.GetElapsed())
-}
-
-// getRefusalTime returns the elapsed time from which the call begins no further step, unless it has contact with a write quorum.
-func (c Call) getRefusalTime() time.Duration {
-	return c.deadline.GetTime(c.engine.env.Clock.GetElapsed()) + coordinator.RefusalTimeout - deadline.Timeout
 }

@@ -23,11 +23,9 @@ const (
 	// LastLockedByte ends a range that includes any later growth of its file.
 	LastLockedByte  = math.MaxInt64
 	renewalInterval = history.LeaseDuration / 6
-	// A waiter reads the file's locks more often the nearer its turn is, and the more recently the lock has changed its holder.
-	minLockPollInterval = time.Millisecond
+	// A waiter reads the file's locks at random intervals, whose bound doubles between these.
+	minLockPollInterval = 2 * time.Millisecond
 	maxLockPollInterval = 200 * time.Millisecond
-	// turnTimeout is how long a free lock is left to an earlier waiter. A request with a shorter wait takes no turn.
-	turnTimeout = time.Second
 )
 
 // LockOptions identify the owner and the file of a Lock.
@@ -56,8 +54,6 @@ type Lock struct {
 	sequence uint64
 	ranges   []history.LockRange
 	renewal  *time.Timer
-	// isWaiter means that the members may have a record of the owner although it holds nothing.
-	isWaiter bool
 }
 
 // NewLock performs no I/O.
@@ -75,108 +71,61 @@ func (l *Lock) GetCondition() (condition history.Condition, isHeld bool) {
 }
 
 // AcquireRange adds added to the lock, or converts what it holds there. It returns ErrLocked if another owner still excludes
-// that after maxWait, and ErrLockLost if the lock was broken. Owners that hold nothing of the file wait in order.
-func (l *Lock) AcquireRange(ctx context.Context, added history.LockRange, maxWait time.Duration) (err error) {
-	addRange := func(ranges []history.LockRange) []history.LockRange { return addLockRange(ranges, added) }
-	startedAt, turn := time.Now(), history.TurnIgnored
-	if _, isHeld := l.GetCondition(); !isHeld && maxWait > turnTimeout {
-		turn = history.TurnRespected
-	}
-	if err = l.changeRanges(ctx, turn, addRange); errors.Is(err, ErrLocked) && turn != history.TurnIgnored {
-		defer func() {
-			if err != nil {
-				go l.endWait()
+// that after maxWait, and ErrLockLost if the lock was broken.
+func (l *Lock) AcquireRange(ctx context.Context, added history.LockRange, maxWait time.Duration) error {
+	startedAt := time.Now()
+	for {
+		err := l.changeRanges(ctx, func(ranges []history.LockRange) []history.LockRange { return addLockRange(ranges, added) })
+		if !errors.Is(err, ErrLocked) {
+			return err
+		}
+		// Reads leave no record in the log. Only members can tell that a lease has expired, so a request follows in any case.
+		isLocked, interval := true, minLockPollInterval
+		for requestedAt := time.Now(); isLocked && time.Since(requestedAt) < renewalInterval; interval = min(2*interval, maxLockPollInterval) {
+			if time.Since(startedAt) >= maxWait {
+				return ErrLocked
 			}
-		}()
-	}
-	for errors.Is(err, ErrLocked) && time.Since(startedAt) < maxWait {
-		var nextTurn history.LockTurn
-		if nextTurn, err = l.waitForTurn(ctx, l.makeRequest(turn, added), min(maxWait-time.Since(startedAt), renewalInterval)); err == nil {
-			err = l.changeRanges(ctx, nextTurn, addRange)
+			wait.Sleep(ctx, rand.N(interval))
+			holder, err := l.FindConflict(ctx, added)
+			if err = cmp.Or(ctx.Err(), err); err != nil {
+				return err
+			}
+			isLocked = holder != nil && (interval < maxLockPollInterval || !holder.IsExpiredAt(time.Now().UnixNano()))
 		}
 	}
-	return err
-}
-
-func (l *Lock) makeRequest(turn history.LockTurn, ranges ...history.LockRange) *history.Lock {
-	return &history.Lock{FileID: l.options.FileID, Lease: l.lease, IsByteRange: l.options.IsByteRange, Turn: turn, Ranges: ranges}
-}
-
-// waitForTurn polls until requested may succeed with the returned turn, because reads leave no record in the log.
-// Only members can tell that a lease has expired, so it also returns after timeout.
-func (l *Lock) waitForTurn(ctx context.Context, requested *history.Lock, timeout time.Duration) (history.LockTurn, error) {
-	var blocker history.Lock
-	for startedAt, changedAt := time.Now(), time.Now(); time.Since(startedAt) < timeout; {
-		locks, err := l.readLocks(ctx)
-		holders, waiters := history.FindBlockers(locks, requested)
-		blockers := slices.Concat(holders, waiters)
-		if err != nil || len(blockers) == 0 {
-			return requested.Turn, err
-		}
-		position := slices.IndexFunc(append(locks, *requested), func(other history.Lock) bool { return other.Lease == l.lease })
-		if isFirstPoll := blocker.Lease == 0; isFirstPoll && position == len(locks) && requested.Turn == history.TurnRespected {
-			// After a failure the owner follows all waiters.
-			_ = l.changeRanges(ctx, history.TurnAwaited, func([]history.LockRange) []history.LockRange { return requested.Ranges })
-		}
-		if blockers[0].Lease != blocker.Lease || (len(holders) == 0) != (blocker.Turn == history.TurnAwaited) {
-			blocker, changedAt = blockers[0], time.Now()
-		}
-		isLive := func(held history.Lock) bool { return !held.IsExpiredAt(time.Now().UnixNano()) }
-		if time.Since(changedAt) >= turnTimeout && !slices.ContainsFunc(holders, isLive) {
-			return history.TurnForced, nil
-		}
-		interval := time.Duration(1+position)*minLockPollInterval + time.Since(changedAt)/2
-		if !wait.Sleep(ctx, min(interval, maxLockPollInterval, timeout-time.Since(startedAt))) {
-			return 0, ctx.Err()
-		}
-	}
-	return requested.Turn, nil
-}
-
-// endWait spares the next waiter the turnTimeout.
-func (l *Lock) endWait() {
-	_ = l.changeRanges(l.handle.engine.lifetime, history.TurnIgnored, slices.Clone)
 }
 
 // ReleaseRange removes the bytes from first to last. If nothing remains, the owner gives the lock up even after an error.
 func (l *Lock) ReleaseRange(ctx context.Context, first, last uint64) error {
-	return l.changeRanges(ctx, history.TurnIgnored, func(ranges []history.LockRange) []history.LockRange {
-		return removeLockRange(ranges, first, last)
-	})
+	return l.changeRanges(ctx, func(ranges []history.LockRange) []history.LockRange { return removeLockRange(ranges, first, last) })
 }
 
 // FindConflict returns the most recently renewed lock of another owner that excludes tested, with only that range, or nil.
 func (l *Lock) FindConflict(ctx context.Context, tested history.LockRange) (holder *history.Lock, err error) {
-	locks, err := l.readLocks(ctx)
-	requested := l.makeRequest(history.TurnIgnored, tested)
-	holders, _ := history.FindBlockers(locks, requested)
-	for _, held := range holders {
-		if excluding, _ := held.FindConflict(requested); holder == nil || held.RenewalTime > holder.RenewalTime {
-			held.Ranges, holder = []history.LockRange{excluding}, &held
-		}
-	}
-	return holder, err
-}
-
-func (l *Lock) readLocks(ctx context.Context) ([]history.Lock, error) {
 	query := history.Query{Kind: history.QueryLocks, FirstFileID: l.options.FileID, LastFileID: l.options.FileID}
 	result, err := l.handle.ReadWithRetries(ctx, l.options.Allocation, coordinator.ReadOptions{Query: query}, l.options.Timeout)
 	if err != nil {
 		return nil, err
 	}
-	return result.Answer.Locks, nil
+	requested := history.Lock{Lease: l.lease, IsByteRange: l.options.IsByteRange, Ranges: []history.LockRange{tested}}
+	for _, held := range result.Answer.Locks {
+		if excluding, isFound := held.FindConflict(&requested); isFound && (holder == nil || held.RenewalTime > holder.RenewalTime) {
+			held.Ranges, holder = []history.LockRange{excluding}, &held
+		}
+	}
+	return holder, nil
 }
 
 func (l *Lock) renewLease() {
 	if ctx := l.handle.engine.lifetime; ctx.Err() == nil {
-		if err := l.changeRanges(ctx, history.TurnIgnored, slices.Clone); err != nil && ctx.Err() == nil {
+		if err := l.changeRanges(ctx, slices.Clone); err != nil && ctx.Err() == nil {
 			l.handle.engine.logger.Warn("renewal of a lock failed", "path", l.options.Path, "error", err)
 		}
 	}
 }
 
-// changeRanges commits the result of change, which must not modify its argument. turn applies only while the owner holds nothing.
-func (l *Lock) changeRanges(ctx context.Context, turn history.LockTurn, change func([]history.LockRange) []history.LockRange) error {
+// changeRanges commits the result of change, which must not modify its argument.
+func (l *Lock) changeRanges(ctx context.Context, change func([]history.LockRange) []history.LockRange) error {
 	if !l.mutex.TryAcquire(1) {
 		if err := l.mutex.Acquire(ctx, 1); err != nil {
 			return err
@@ -184,13 +133,9 @@ func (l *Lock) changeRanges(ctx context.Context, turn history.LockTurn, change f
 	}
 	defer l.mutex.Release(1)
 	ranges := change(l.ranges)
-	switch {
-	case len(l.ranges) > 0 && turn == history.TurnAwaited, len(ranges) == 0 && len(l.ranges) == 0 && !l.isWaiter:
+	if len(ranges) == 0 && len(l.ranges) == 0 {
 		return nil
-	case len(l.ranges) > 0:
-		turn = history.TurnIgnored
 	}
-	l.isWaiter = turn == history.TurnAwaited || (l.isWaiter && len(ranges) > 0)
 	var m Mutation
 	if condition, isHeld := l.GetCondition(); isHeld {
 		m.AddCondition(condition)
@@ -201,22 +146,22 @@ func (l *Lock) changeRanges(ctx context.Context, turn history.LockTurn, change f
 		l.renewal.Stop()
 	}
 	l.sequence++
-	request := l.makeRequest(turn, ranges...)
-	request.Sequence, request.ProcessID = l.sequence, l.options.ProcessID
-	request.Host, _ = os.Hostname() // It only describes the lock.
-	m.AddChange(history.Change{Kind: history.ChangeSetLock, Path: l.options.Path, Lock: request})
+	host, _ := os.Hostname() // It only describes the lock.
+	m.AddChange(history.Change{Kind: history.ChangeSetLock, Path: l.options.Path, Lock: &history.Lock{
+		FileID: l.options.FileID, Lease: l.lease, Sequence: l.sequence, IsByteRange: l.options.IsByteRange, Ranges: ranges,
+		Host: host, ProcessID: l.options.ProcessID,
+	}})
 	_, err := l.handle.BeginCall().CommitConditional(ctx, l.options.Allocation, &m, l.options.Timeout)
 	switch {
 	case errors.Is(err, ErrLockLost):
 		if l.options.OnLost != nil {
 			l.options.OnLost()
 		}
-	case len(ranges) == 0, turn == history.TurnAwaited:
+	case len(ranges) == 0:
 	case err == nil:
 		l.ranges = ranges
 		l.firstSequence.CompareAndSwap(0, l.sequence)
-		// The renewals of one process coincide, and so share a batch.
-		l.renewal.Reset(renewalInterval - l.handle.engine.env.Clock.GetElapsed()%renewalInterval)
+		l.renewal.Reset(renewalInterval)
 	case slices.Equal(ranges, l.ranges):
 		l.renewal.Reset(time.Second)
 	}

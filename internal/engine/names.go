@@ -19,7 +19,7 @@ func (h *Handle) ResolveID(ctx context.Context, access api.Access) (cluster.Allo
 	}
 	entry, err := h.engine.ResolveName(ctx, h.name)
 	if err == nil && h.key != nil {
-		err = h.engine.control.AuthorizeKey(ctx, h.key, api.Permission{Allocation: entry.ID, Access: access, Scope: h.scope})
+		err = h.engine.control.AuthorizeKey(ctx, h.key, entry.ID, access)
 	}
 	return entry.ID, err
 }
@@ -56,34 +56,16 @@ func (h *Handle) runResolved(ctx context.Context, access api.Access, action func
 const (
 	// namingTimeout bounds the wait for a write quorum. The members also copy the name from the controllers, within seconds.
 	namingTimeout = time.Second
-	// firstNamingTimeout bounds the wait for minNameHolders members.
+	// firstNamingTimeout bounds the wait for any member.
 	firstNamingTimeout  = 4 * time.Second
 	namingRetryInterval = 100 * time.Millisecond
-	// minNameHolders members include one of any DataCount, which the controllers hear before they deny a name.
-	minNameHolders = cluster.MemberCount - cluster.DataCount + 1
 )
 
 // errNameNotStored is no success, because a loss of the controllers' disks would take the allocation with it.
-var errNameNotStored = fmt.Errorf("%w: the controllers have created the allocation, but fewer than %d members have its name",
-	wire.ErrOutcomeUnknown, minNameHolders)
+var errNameNotStored = fmt.Errorf("%w: the controllers have created the allocation, but no node has its name", wire.ErrOutcomeUnknown)
 
-// CompleteCreation precedes the acknowledgment of a new allocation. The controllers must still have it once the members do,
-// because a recovery in between has heard those members without the name.
-func (e *Engine) CompleteCreation(ctx context.Context, entry api.Allocation) error {
-	return repeatNaming(ctx, func(ctx context.Context) error {
-		if err := e.sendNameOnce(ctx, entry); err != nil {
-			return err
-		}
-		if err := e.control.CheckAllocation(ctx, entry); err != nil {
-			// The text alone is kept, because err would claim that nothing was applied.
-			return fmt.Errorf("%w: the controllers have created the allocation, but do not confirm it: %s", wire.ErrOutcomeUnknown, err.Error())
-		}
-		return nil
-	})
-}
-
-// sendNameToMembers returns once a write quorum has stored the name, or cannot. It fails if fewer than minNameHolders members have.
-func (e *Engine) sendNameToMembers(ctx context.Context, entry api.Allocation) error {
+// SendNameToMembers returns once a write quorum has stored the name, or cannot. It fails if no member has.
+func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) error {
 	return repeatNaming(ctx, func(ctx context.Context) error { return e.sendNameOnce(ctx, entry) })
 }
 
@@ -96,7 +78,7 @@ func (e *Engine) ConfirmName(ctx context.Context, name string) error {
 	case err != nil:
 		return err
 	default:
-		return e.sendNameToMembers(ctx, entry)
+		return e.SendNameToMembers(ctx, entry)
 	}
 }
 
@@ -137,7 +119,7 @@ func (e *Engine) sendNameOnce(ctx context.Context, entry api.Allocation) error {
 			if err != nil {
 				continue
 			}
-			if storedCount++; storedCount == minNameHolders {
+			if storedCount++; storedCount == 1 {
 				failure, quorumTimeout = nil, time.After(namingTimeout)
 			}
 		case <-quorumTimeout:

@@ -14,5 +14,5 @@ func (e *Engine) GetOwnKey(ctx context.Context) (*api.Key, error) {
 
 // AuthorizeSelf predicts whether the members grant access to that key.
 func (e *Engine) AuthorizeSelf(ctx context.Context, id cluster.AllocationID, access api.Access) error {
-	return e.control.AuthorizeKey(ctx, &api.Key{ID: e.credentials.Self.Name}, api.Permission{Allocation: id, Access: access})
+	return e.control.AuthorizeKey(ctx, &api.Key{ID: e.credentials.Self.Name}, id, access)
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
@@ -18,8 +17,7 @@ const (
 	maxBlobSize          = staging.MaxBlobStripes * erasure.StripeSize
 )
 
-// ShouldRewritePart reports whether a ChangeCopyPart would use extents that the upload's further parts may need,
-// or would keep large blobs stored for the sake of a short range.
+// ShouldRewritePart reports whether a ChangeCopyPart would use extents that the upload's further parts may need.
 // The caller then stores the range as new blobs. Concurrent copies can overdraw the reserve, which is thrice what small parts need.
 func (c Call) ShouldRewritePart(ctx context.Context, partCopy *history.Change) (bool, error) {
 	query := history.Query{Kind: history.QueryFile, Path: partCopy.Source, HasRange: true, Offset: partCopy.Offset, Length: partCopy.Length}
@@ -35,12 +33,8 @@ func (c Call) ShouldRewritePart(ctx context.Context, partCopy *history.Change) (
 	if source == nil {
 		return false, nil
 	}
-	length := min(query.Length, source.Size-query.Offset)
-	// Only the last part can be this short, so the copy of a whole file moves at most one part.
-	if length < history.MinPartSize && slices.ContainsFunc(source.Extents, omitsStripe) {
-		return true, nil
-	}
 	// A range of an uploaded file has at most two extents beyond its whole blobs.
+	length := min(query.Length, source.Size-query.Offset)
 	if len(source.Extents) <= max(reservedExtentsPerPart, int(length/maxBlobSize)+2) || length > maxRewrittenPartSize {
 		return false, nil
 	}
@@ -56,11 +50,6 @@ func (c Call) ShouldRewritePart(ctx context.Context, partCopy *history.Change) (
 		}
 	}
 	return extentCount+countReservedExtents(history.MaxParts-len(parts), remainingBytes) > history.MaxExtents, nil
-}
-
-// omitsStripe reports whether the extent's blob has at least a stripe of other bytes. A reference keeps the whole blob.
-func omitsStripe(extent history.Extent) bool {
-	return !extent.IsHole() && extent.Blob.Size-extent.Length >= erasure.StripeSize
 }
 
 // countReservedExtents returns what partCount further parts with up to byteCount bytes in all may need.

@@ -27,7 +27,7 @@ type Stream struct {
 	ComputeMD5 bool
 	// omitsDigest is transfer.UploadRequest.OmitDigest.
 	omitsDigest bool
-	// BeforeStaging, unless nil, can refuse an upload whose Size exceeds maxEarlyBytes.
+	// BeforeStaging, unless nil, runs once the write has its base version, and can refuse the upload.
 	BeforeStaging func() error
 }
 
@@ -92,18 +92,7 @@ func (c Call) PrepareBody(
 		body.ownsPayload = true
 		return body, err
 	}
-	stream.Reader, stream.ComputeMD5 = io.MultiReader(bytes.NewReader(head), reader), stream.ComputeMD5 || isComplete
-	// All bodies of a write to several paths share one read, and must have one target.
-	if tracker.path != "" && stream.Size <= maxEarlyBytes {
-		if cached, isFound := c.findCachedTarget(ctx); isFound {
-			return c.stageEarly(ctx, cached, stream, tracker, getAttributes)
-		}
-	}
-	return c.stageAfterBase(ctx, stream, tracker, getAttributes)
-}
-
-// stageAfterBase needs no replay, because the read of the base version shows whether the name's ID is deleted.
-func (c Call) stageAfterBase(ctx context.Context, stream Stream, tracker *BaseTracker, getAttributes AttributeFunc) (PreparedBody, error) {
+	// The read also confirms that the name's ID is not deleted, which could not be repaired once stream is consumed.
 	base, err := c.requireBase(ctx, tracker)
 	if err == nil && stream.BeforeStaging != nil {
 		err = stream.BeforeStaging()
@@ -111,6 +100,7 @@ func (c Call) stageAfterBase(ctx context.Context, stream Stream, tracker *BaseTr
 	if err != nil {
 		return PreparedBody{}, err
 	}
+	stream.Reader, stream.ComputeMD5 = io.MultiReader(bytes.NewReader(head), reader), stream.ComputeMD5 || isComplete
 	return c.stageStream(ctx, base, stream, getAttributes)
 }
 
@@ -123,15 +113,6 @@ func (c Call) stageStream(ctx context.Context, base BaseVersion, stream Stream, 
 	staged, etag, err := c.engine.placer.Upload(ctx, target, transfer.UploadRequest{
 		Stager: c.engine.stager, Deadline: c.deadline,
 		Body: stream.Reader, DeclaredSize: stream.Size, ComputeMD5: stream.ComputeMD5, OmitDigest: stream.omitsDigest,
-		AfterBody: func(location cluster.AllocationID, size int64) {
-			// A part of a file that ends with a full stripe is rarely the last. A ballot without a write would only delay other writers.
-			if stream.omitsDigest && size%erasure.StripeSize == 0 {
-				return
-			}
-			if c.engine.router.ExpectWrite(location); location != base.allocation {
-				c.engine.router.ExpectWrite(base.allocation)
-			}
-		},
 	})
 	content := history.Content{Size: staged.Size, ETag: etag, Digest: staged.Digest, Staged: staged.Blobs}
 	body := PreparedBody{staged: []*transfer.StagedBody{staged}, Content: content}

@@ -2,21 +2,14 @@ package engine
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
-	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/blobcache"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
-
-// firstReadSlot makes the processes that read one file use all ten members. It is constant, so that reads share packets.
-var firstReadSlot = rand.N(cluster.Slot(cluster.MemberCount))
 
 // ReadResult is the result of a quorum read.
 type ReadResult struct {
@@ -26,8 +19,6 @@ type ReadResult struct {
 	Data []byte
 	// IsDataShared means that Data is in the cache, and must not be modified.
 	IsDataShared bool
-	// stripe, unless nil, has coordinator.ReadResult.Stripe until a download takes it.
-	stripe *atomic.Pointer[erasure.Range]
 }
 
 // GetAllocation returns the ID that was read.
@@ -39,9 +30,6 @@ func (c Call) Read(ctx context.Context, access api.Access, options coordinator.R
 		return ReadResult{}, MakeInvalidError("%v", err)
 	}
 	err = c.runResolved(ctx, access, func(id cluster.AllocationID) (err error) {
-		if access == api.AccessWrite {
-			options.Deadline = c.getRefusalTime()
-		}
 		result, err = c.ReadAllocation(ctx, id, options)
 		return err
 	})
@@ -61,24 +49,18 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	}
 	_, areLocationsRecent := c.engine.locations.GetLocations(id)
 	options.Query.WithLocations = !areLocationsRecent
-	options.FirstSlot, options.WithStripe = firstReadSlot, options.WithStripe && transfer.HasSpaceForStripe()
 	read, err := c.readQuorum(ctx, id, options)
 	if err != nil {
 		return ReadResult{}, err
 	}
 	if options.Query.WithLocations {
-		c.engine.loadGroups(ctx, read.Answer.Locations)
-		c.engine.locations.SetLocations(id, selectOpenLocations(read.Answer.Locations))
+		c.engine.locations.SetLocations(id, read.Answer.Locations)
 	}
 	if read.Answer.Deleted {
 		return ReadResult{}, ErrAllocationNotFound
 	}
 	result := ReadResult{Answer: &read.Answer, allocation: id, Data: read.Data}
 	switch blob, isInline := read.Answer.GetInlineBlob(); {
-	case read.Stripe != nil:
-		result.stripe = new(atomic.Pointer[erasure.Range])
-		result.stripe.Store(read.Stripe)
-		read.Stripe = nil
 	case !isInline || !options.WithData:
 	case blob.ID == cached.ID:
 		result.Data, result.IsDataShared = cached.Data, true
@@ -106,33 +88,20 @@ func (c Call) RunRead(ctx context.Context, options coordinator.ReadOptions) (*hi
 // StartDownload fetches length bytes of the file in result. offset counts from the first of its extents.
 func (h *Handle) StartDownload(ctx context.Context, result *ReadResult, offset, length int64, mayStopEarly bool) *transfer.Download {
 	extents := history.SliceExtents(result.Answer.File.Extents, offset, length)
-	download := transfer.NewDownload(ctx, h.engine.env, result.allocation, extents, mayStopEarly)
-	if result.stripe != nil && length == result.Answer.File.Extents[0].Length {
-		download.SetPrefetched(result.stripe.Swap(nil))
-	}
-	return download
+	return transfer.NewDownload(ctx, h.engine.env, result.allocation, extents, mayStopEarly)
 }
 
-// TakeStripe returns the bytes of the answer's only extent in a new buffer, or nil unless they have all arrived with it.
-func (r *ReadResult) TakeStripe() []byte {
-	if r.stripe == nil {
-		return nil
+// DownloadExtent returns the bytes of one extent of the allocation id, in a new buffer.
+func (h *Handle) DownloadExtent(ctx context.Context, id cluster.AllocationID, extent history.Extent) ([]byte, error) {
+	download := transfer.NewDownload(ctx, h.engine.env, id, []history.Extent{extent}, false)
+	defer download.Close()
+	data := make([]byte, 0, extent.Length)
+	for len(data) < cap(data) {
+		segment, err := download.ReadSegment()
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, segment...)
 	}
-	content := r.stripe.Swap(nil)
-	defer content.ReleaseBuffers()
-	r.stripe = nil
-	parts, _ := content.Decode() // A download reports the error.
-	return slices.Concat(parts...)
-}
-
-// DownloadExtent returns the bytes of an extent within one stripe, in a file of the allocation id. They are valid until release.
-//
-// All stripes come from the same six members. A node's kernel also reads ahead into the fragments that a reader skips,
-// so a rotation among all ten would read the disks 1.3 times as much (journal/mount-speed.md).
-func (h *Handle) DownloadExtent(
-	ctx context.Context, id cluster.AllocationID, extent history.Extent,
-) (parts [][]byte, release func(), err error) {
-	content := extent.MakeRange()
-	parts, err = transfer.FetchRange(ctx, h.engine.env, id, extent.Blob.GetAllocation(id), content, firstReadSlot)
-	return parts, content.ReleaseBuffers, err
+	return data, nil
 }

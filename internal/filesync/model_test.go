@@ -294,7 +294,7 @@ func (m *model) requireNoLoss(index int, c command, n nameChange) {
 	require.NotContains(m, tree.recorded[n.name], n.stored, "the upload stored replaced or deleted content of %s again", n.name)
 }
 
-// requireResult is the table of docs/working-copies.md.
+// requireResult is the table of docs/cli.md.
 func (m *model) requireResult(tree *modelTree, c command, n nameChange, conflictCount int) (isConflict bool) {
 	base, source, destination, actual := tree.synced[n.name], n.oldStored, n.oldLocal, n.local
 	if c.IsUpload {

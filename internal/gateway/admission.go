@@ -16,7 +16,7 @@ const (
 	activeRequestsPerCore = 256
 	maxActiveRequests     = 1024
 	// maxActiveBucketRequests applies to a bucket's reads and to its writes. It bounds the batches that other requests wait behind.
-	maxActiveBucketRequests = 512
+	maxActiveBucketRequests = 256
 	// maxActiveBucketCopies fill a coordinator's pipeline. Each can make every member read and check tens of thousands of extents.
 	maxActiveBucketCopies = 32
 	// admissionLease exceeds the time of a small request. A longer one waits for its client or for a failed node.
@@ -37,9 +37,9 @@ type admission struct {
 }
 
 func newAdmission() *admission {
-	capacity := min(runtime.GOMAXPROCS(0)*activeRequestsPerCore, maxActiveRequests)
+	coreCount := runtime.GOMAXPROCS(0)
 	return &admission{
-		requests: newRequestQueue(capacity, min(max(capacity/2, activeRequestsPerCore), maxActiveBucketRequests), admissionLease),
+		requests: newRequestQueue(min(coreCount*activeRequestsPerCore, maxActiveRequests), maxActiveBucketRequests, admissionLease),
 		copies:   newRequestQueue(math.MaxInt, maxActiveBucketCopies, 0),
 	}
 }

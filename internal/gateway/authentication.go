@@ -45,14 +45,13 @@ func (h *handler) authenticateRequest(r *request) error {
 
 // verifySignature completes r.identity, whose timestamp and payload hash are set.
 func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization) error {
-	r.audit.claimedKeyID = authorization.AccessKey
 	headers, err := appendSignedHeaders(make([]sigv4.Field, 0, 16), r, authorization.SignedHeaders)
 	if err != nil {
 		return err
 	}
 	r.accessKey, err = h.control.GetKey(r.ctx, authorization.AccessKey)
 	if errors.Is(err, api.ErrNotFound) {
-		return describeInvalidKey(err)
+		return errInvalidAccessKey
 	} else if err != nil {
 		return err
 	}
@@ -78,16 +77,7 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 	if !isCached {
 		h.signingKeys.storeKey(r.accessKey.ID, r.signingKey)
 	}
-	r.audit.isAuthenticated = true
 	return nil
-}
-
-// describeInvalidKey converts the ErrNotFound of GetKey.
-func describeInvalidKey(err error) *apiError {
-	if expired, isExpired := errors.AsType[*api.ExpiredKeyError](err); isExpired {
-		return &apiError{errInvalidAccessKey.status, errInvalidAccessKey.code, expired.Error()}
-	}
-	return errInvalidAccessKey
 }
 
 // parseTimestamp returns the request's time in the signature's format.

@@ -44,7 +44,7 @@ func testBucketCallsWithoutControllers(f *fixture) {
 
 // requireHeadBucketWithFourPausedNodes leaves nodes 0 to 3 paused, and a write undecided.
 func requireHeadBucketWithFourPausedNodes(f *fixture) {
-	f.cluster.Pause("node-0", "node-1", "node-2", "node-3")
+	f.pauseProcesses("node-0", "node-1", "node-2", "node-3")
 	_, err := f.put("undecided", makeData(1), s3.PutObjectInput{})
 	require.Error(f, err)
 	require.Eventually(f, func() bool {

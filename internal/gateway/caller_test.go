@@ -4,15 +4,16 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/gateway"
@@ -56,14 +58,14 @@ func testBodyIsReadWithoutACachedKey(f *fixture) {
 	control := (*engine.Engine)(f.cluster.NewClient()).GetControl()
 	key, err := control.GetKey(f.ctx, f.cluster.GetManifest().AccessKey)
 	require.NoError(f, err)
-	f.cluster.Pause("controller-0")
+	f.pauseProcesses("controller-0")
 	defer f.cluster.Resume("controller-0")
 	// Any lookup fails with this context. An update drops the key from the cache even if it fails.
 	canceled, cancel := context.WithCancel(f.ctx)
 	cancel()
 	_, err = control.UpdateKey(canceled, api.GrantUpdate{KeyID: key.ID})
 	require.Error(f, err)
-	require.ErrorIs(f, control.AuthorizeKey(canceled, key, api.Permission{Access: api.AccessWrite}), api.ErrUnavailable)
+	require.ErrorIs(f, control.AuthorizeKey(canceled, key, cluster.AllocationID{}, api.AccessWrite), api.ErrUnavailable)
 	data, err := io.ReadAll(gateway.NewAdminBodyReader(canceled, control, key, strings.NewReader("content")))
 	require.NoError(f, err)
 	require.Equal(f, "content", string(data))
@@ -96,10 +98,27 @@ func testKeyWithoutGrantIsRefusedBeforeItsBody(f *fixture) {
 	f.requireError(err, http.StatusForbidden, "AccessDenied")
 }
 
+func areThreadsStopped(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	return !slices.ContainsFunc(paths, func(path string) bool {
+		stat, _ := os.ReadFile(path)
+		return !strings.Contains(string(stat), ") T ")
+	})
+}
+
+// pauseProcesses returns once every thread of the processes has stopped.
+func (f *fixture) pauseProcesses(names ...string) {
+	f.cluster.Pause(names...)
+	for _, name := range names {
+		pid := f.cluster.GetProcess(name).PID
+		require.Eventually(f, func() bool { return areThreadsStopped(pid) }, 20*time.Second, time.Millisecond)
+	}
+}
+
 // withPausedGateway sends each request to a paused gateway, and calls meanwhile before the gateway resumes.
 func (f *fixture) withPausedGateway(meanwhile func(*net.TCPConn) error) *fixture {
 	return f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
-		f.cluster.Pause("gateway-0")
+		f.pauseProcesses("gateway-0")
 		defer f.cluster.Resume("gateway-0")
 		return errors.Join(request.Write(socket), meanwhile(socket))
 	})
@@ -144,36 +163,10 @@ func requireLaterSaveSurvives(f *fixture, abandon func(*net.TCPConn) error) {
 	f.requireContent("file", makeData(3))
 }
 
-// A TLS client that gives up sends an alert, which replaces the kernel's arrival time of its unread request.
-func testAbandonedHTTPSWrite(f *fixture) {
-	secured, pid := f.startHTTPSGateway()
-	secured.mustPut("file", makeData(1))
-	abandoning := secured.withOptions(func(options *s3.Options) {
-		config := options.HTTPClient.(*http.Client).Transport.(*http.Transport).TLSClientConfig
-		options.HTTPClient = smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
-			socket, err := tls.Dial("tcp", request.URL.Host, config)
-			require.NoError(f, err)
-			f.Cleanup(func() { socket.Close() })
-			require.NoError(f, syscall.Kill(pid, syscall.SIGSTOP))
-			f.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
-			clustertest.WaitUntilStopped(f, pid)
-			require.NoError(f, request.Write(socket))
-			time.Sleep(overlapMargin)
-			f.mustPut("file", makeData(3))
-			require.NoError(f, errors.Join(socket.CloseWrite(), socket.NetConn().(*net.TCPConn).CloseWrite(), syscall.Kill(pid, syscall.SIGCONT)))
-			return http.ReadResponse(bufio.NewReader(socket), request)
-		})
-	})
-	_, err := abandoning.put("file", makeData(2), s3.PutObjectInput{})
-	f.requireContent("file", makeData(3))
-	f.requireError(err, http.StatusConflict, "OperationAborted")
-	abandoning.mustPut("other", makeData(2))
-}
-
 // testWriteAbandonedDuringLookup sends DeleteBucket, the only write that no cache spares its lookup.
 func testWriteAbandonedDuringLookup(f *fixture) {
 	abandoning := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
-		f.cluster.Pause("controller-0")
+		f.pauseProcesses("controller-0")
 		defer f.cluster.Resume("controller-0")
 		require.NoError(f, request.Write(socket))
 		// The delay lets the request pass the check at its arrival. The expected result does not depend on it.
@@ -233,7 +226,7 @@ func testUnansweredExpectationCountsFromItsHeader(f *fixture) {
 			request.Header.Set("Expect", "100-continue")
 			require.NoError(f, request.Write(&text))
 			header, body, _ := strings.Cut(text.String(), "\r\n\r\n")
-			f.cluster.Pause("gateway-0")
+			f.pauseProcesses("gateway-0")
 			defer f.cluster.Resume("gateway-0")
 			f.withSecondGateway().mustPut("file", makeData(1))
 			_, err := io.WriteString(socket, header+"\r\n\r\n")
@@ -265,7 +258,7 @@ func TestKnownBugWriteToAPausedGatewayBeginsWithItsLastPacket(t *testing.T) {
 	slow := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
 		var text bytes.Buffer
 		require.NoError(f, request.Write(&text))
-		f.cluster.Pause("gateway-0")
+		f.pauseProcesses("gateway-0")
 		defer f.cluster.Resume("gateway-0")
 		_, err := socket.Write(text.Next(text.Len() - 1))
 		require.NoError(f, err)

@@ -166,12 +166,7 @@ func testVirtualHosts(f *fixture) {
 
 // withHTTPS makes the SDK send aws-chunked bodies, which it does only over HTTPS.
 func (f *fixture) withHTTPS() *fixture {
-	secured, _ := f.startHTTPSGateway()
-	return secured
-}
-
-func (f *fixture) startHTTPSGateway() (secured *fixture, pid int) {
-	endpoint, certificateFile, pid := f.cluster.ForSubtest(f.T).StartHTTPSGateway()
+	endpoint, certificateFile := f.cluster.ForSubtest(f.T).StartHTTPSGateway()
 	certificate, err := os.ReadFile(certificateFile)
 	require.NoError(f, err)
 	roots := x509.NewCertPool()
@@ -180,7 +175,7 @@ func (f *fixture) startHTTPSGateway() (secured *fixture, pid int) {
 		options.BaseEndpoint, options.HTTPClient = &endpoint, &http.Client{
 			Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}},
 		}
-	}), pid
+	})
 }
 
 func testLineBreaksStayInTheirHeader(f *fixture) {

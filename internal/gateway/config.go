@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/audit"
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 )
 
@@ -41,8 +40,6 @@ type Config struct {
 	MaxRequests uint32
 	// ShutdownDelay is how long the S3 endpoint keeps serving after the order to stop, so that clients move to other gateways.
 	ShutdownDelay time.Duration
-	// AuditLog, if set, records the requests of users.
-	AuditLog *audit.Log
 	// Monitor, if set, serves the process's metrics and readiness.
 	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default().

@@ -123,7 +123,6 @@ func (l *deletionList) deleteKeys(r *request, deletionLimiter *limiter.Limiter[s
 			object := &objects[index]
 			group.Go(func() error {
 				object.err = repeatWhileRefused(r.ctx, repeatCount, func() error { return object.deleteKey(r) })
-				r.recordKey(object.Key, object.err)
 				if object.err == nil || isKeyError(object.err) {
 					return nil
 				}
@@ -174,9 +173,6 @@ func (d *deletion) deleteKey(r *request) (err error) {
 		return err
 	}
 	if err := checkVersionID(d.VersionID); err != nil {
-		return err
-	}
-	if err := r.authorizeListedKey(d.Key); err != nil {
 		return err
 	}
 	options := client.DeleteOptions{IgnoreMissing: true}

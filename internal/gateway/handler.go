@@ -5,12 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/audit"
 	"github.com/picoleta/ostraka/internal/base/limiter"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
@@ -31,7 +31,6 @@ type handler struct {
 	ownHosts  []string
 	logger    *slog.Logger
 	failures  *failureLog
-	auditLog  *audit.Log
 	metrics   *metrics
 	admission *admission
 	// requestLimiter and deletionLimiter are keyed by bucket name.
@@ -43,7 +42,6 @@ func newHandler(e *engine.Engine, config *Config, measured *metrics) *handler {
 		control: e.GetControl(), engine: e, store: (*client.Client)(e), readOnlyClients: config.ReadOnlyClients,
 		domains: config.Domains, ownHosts: listOwnHosts(config), logger: config.Logger, failures: newFailureLog(config.Logger), metrics: measured,
 		admission:       measured.admission,
-		auditLog:        config.AuditLog,
 		requestLimiter:  limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
 		deletionLimiter: limiter.NewLimiter[string](maxConcurrentDeletions),
 	}
@@ -59,7 +57,7 @@ func addCommonHeaders(response *http1.Response) (id [16]byte) {
 
 func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
 	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: httpRequest.ArrivalTime, control: h.control}
-	r.id, r.audit.log = addCommonHeaders(response), h.auditLog
+	r.id = addCommonHeaders(response)
 	defer h.metrics.recordDuration(r)
 	if r.isWrite() {
 		r.attempt = parseAttempt(r.Header.Get(attemptHeader))
@@ -73,22 +71,14 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 			h.logFailure(r, err)
 		}
 		h.metrics.errorCounts[failure.status].Add(1)
-		r.recordRequest(err)
 		r.sendError(failure)
 	}
-	r.recordRequest(nil)
 }
 
 func (h *handler) serveRequest(r *request) error {
-	if h.auditLog.AdmitRequest() != nil {
-		r.audit.isRecorded = true
-		r.MarkUnauthenticated()
-		return errAuditBacklog
-	}
 	if err := r.parseTarget(h.domains); err != nil {
 		return err
 	}
-	r.identifyCall()
 	if err := h.authenticateRequest(r); err != nil {
 		r.MarkUnauthenticated()
 		return err
@@ -100,7 +90,17 @@ func (h *handler) serveRequest(r *request) error {
 	if err != nil {
 		return err
 	}
-	err = h.authorizeRoute(r, route)
+	switch route.permission {
+	case readBucket:
+		err = h.authorizeBucket(r, api.AccessRead)
+	case writeBucket:
+		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), h.refuseDefectiveWriter(r))
+		r.requestID = r.deriveRequestID()
+	case administer:
+		if !r.accessKey.Admin {
+			err = errAdminRequired
+		}
+	}
 	if err == nil && r.isWrite() {
 		r.ctx = engine.WithCommitCheck(r.ctx, r.describeCaller)
 		err = r.checkCaller()
@@ -109,6 +109,31 @@ func (h *handler) serveRequest(r *request) error {
 		return err
 	}
 	return h.serveWithinLimit(r, route)
+}
+
+// authorizeBucket sets r.allocation.
+func (h *handler) authorizeBucket(r *request, access api.Access) (err error) {
+	r.allocation, err = h.openBucket(r, r.bucket, access)
+	return err
+}
+
+// openBucket checks the key's grant. Its error does not tell whether the bucket exists, so a key cannot discover other allocations.
+func (h *handler) openBucket(r *request, bucket string, access api.Access) (*client.Allocation, error) {
+	// The handle checks the key again, in case the name comes to mean another allocation.
+	handle := h.engine.NewRequestHandle(bucket, r.accessKey, &r.deadline)
+	if access == api.AccessWrite {
+		handle = handle.WithStartTime(r.startTime)
+	}
+	var entry api.Allocation
+	var err error
+	if !r.accessKey.Admin {
+		entry, err = h.control.ResolveGrantedAllocation(r.ctx, r.accessKey, bucket, access)
+	}
+	r.grants = append(r.grants, requiredGrant{entry.ID, access})
+	if errors.Is(err, api.ErrNotFound) || errors.Is(err, api.ErrPermission) || errors.Is(err, api.ErrInvalidArgument) {
+		return nil, newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, bucket)
+	}
+	return (*client.Allocation)(handle), err
 }
 
 func (h *handler) logFailure(r *request, err error) {

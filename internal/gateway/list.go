@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/base/jsontext"
 	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
@@ -36,7 +35,7 @@ func (l *listing) getKeyParameter(r *request, name string) string {
 	if l.isURLEncoded {
 		return r.getParameter(name)
 	}
-	return jsontext.RestoreBytes(r.getParameter(name))
+	return restoreSubstitutedBytes(r.getParameter(name))
 }
 
 func formatContinuationToken(position string) string {

@@ -87,7 +87,6 @@ func (o *objectResponse) sendHeader() {
 	}
 	o.isHeaderSent = true
 	r, selected := o.request, o.selected
-	r.recordRequest(nil)
 	r.addETagHeader(o.info.ETag)
 	r.response.AddHeaderBytes("Last-Modified", http1.AppendDate(make([]byte, 0, len(http.TimeFormat)), o.info.ModTime))
 	r.response.AddHeader("Accept-Ranges", "bytes")

@@ -14,7 +14,7 @@ import (
 )
 
 // ffmpeg reads no response. It rewrites a key, as for each frame of -update 1, on a new connection as soon as it has closed the last.
-// Those PUTs overlap at the members, so the first would win. The gateway instead applies them in the order in which they began.
+// Those PUTs overlap at the members, so the first would win. The gateway instead applies them in the order of their connections.
 
 const (
 	ffmpegUserAgentPrefix = "Lavf/"
@@ -28,7 +28,7 @@ type putSequenceID struct{ host, accessKeyID, bucket, key string }
 
 // putSequence orders the PUTs of one client to one key.
 type putSequence struct {
-	lastOrderNumber atomic.Uint64
+	lastConnection atomic.Uint64
 	// mutex is held during each PUT.
 	mutex sync.Mutex
 	// base includes the last PUT that was applied.
@@ -41,7 +41,7 @@ type putSequences struct {
 	recent, earlier map[putSequenceID]*putSequence
 }
 
-func (s *putSequences) joinSequence(r *request, orderNumber uint64) *putSequence {
+func (s *putSequences) joinSequence(r *request) *putSequence {
 	host, _, _ := net.SplitHostPort(r.GetPeerAddress())
 	id := putSequenceID{host, r.accessKey.ID, strings.Clone(r.bucket), strings.Clone(r.key)}
 	s.mutex.Lock()
@@ -51,21 +51,20 @@ func (s *putSequences) joinSequence(r *request, orderNumber uint64) *putSequence
 	}
 	sequence := cmp.Or(s.recent[id], s.earlier[id], new(putSequence))
 	s.recent[id] = sequence
-	sequence.lastOrderNumber.Store(max(sequence.lastOrderNumber.Load(), orderNumber))
+	sequence.lastConnection.Store(max(sequence.lastConnection.Load(), r.ConnectionNumber))
 	return sequence
 }
 
 // putInOrder is putPayload without conflicts between the PUTs of one sequence. They still conflict with any other write.
 func (s *putSequences) putInOrder(r *request, body *payload, options client.PutOptions) (client.WriteResult, error) {
-	orderNumber := r.AssignOrderNumber()
-	sequence := s.joinSequence(r, orderNumber)
+	sequence := s.joinSequence(r)
 	begun, err := (*engine.Handle)(r.allocation).BeginCall().BeginWrite(r.ctx, r.key)
 	if err != nil {
 		return client.WriteResult{}, err
 	}
 	sequence.mutex.Lock()
 	defer sequence.mutex.Unlock()
-	if orderNumber < sequence.lastOrderNumber.Load() {
+	if r.ConnectionNumber < sequence.lastConnection.Load() {
 		// The client sends its whole body in any case.
 		_, _ = io.Copy(io.Discard, body)
 		return client.WriteResult{}, errSupersededPut

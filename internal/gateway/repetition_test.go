@@ -194,25 +194,3 @@ func TestKnownBugRepetitionWithoutInvocationIDReplacesALaterSave(t *testing.T) {
 	f.requireContent("file", makeData(1))
 	t.Skip("known bug: a repetition without an invocation ID is a new write")
 }
-
-func TestKnownBugRepetitionWithoutARecordedResultIsANewWrite(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
-	// The results are deleted with their bucket, and DeleteBucket has none.
-	for attempt := 1; attempt <= 2; attempt++ {
-		_, err := f.asAttempt(attempt).s3.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket})
-		require.NoError(t, err)
-		_, err = f.s3.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket})
-		require.NoError(t, err)
-	}
-
-	// A proxy has sent the first attempt twice, and one copy arrives after the refusal of the other.
-	input := &s3.CopyObjectInput{Bucket: f.bucket, Key: aws.String("copy"), CopySource: aws.String("film/source")}
-	_, err := f.asAttempt(1).s3.CopyObject(f.ctx, input)
-	f.requireError(err, http.StatusNotFound, "NoSuchKey")
-	f.mustPut("source", makeData(1))
-	_, err = f.asAttempt(1).s3.CopyObject(f.ctx, input)
-	require.NoError(t, err)
-	f.requireContent("copy", makeData(1))
-	t.Skip("known bug: the members record neither a DeleteBucket nor the refusal of a first attempt")
-}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/audit"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -36,9 +35,7 @@ type reportClient interface {
 
 // runReports keeps the report in the gateway's heartbeats current until ctx ends. certificate is nil without HTTPS.
 // The first report waits for conclusive probes, because one without them would claim that the gateway reaches every node.
-func runReports(
-	ctx context.Context, controlClient reportClient, pool api.NodePool, certificate *security.HTTPSCertificate, auditLog *audit.Log,
-) {
+func runReports(ctx context.Context, controlClient reportClient, pool api.NodePool, certificate *security.HTTPSCertificate) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	schedule, report := probeSchedule{}, &api.GatewayReport{}
@@ -52,7 +49,6 @@ func runReports(
 		if certificate != nil {
 			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
 		}
-		report.Findings = append(report.Findings, auditLog.ListFindings()...)
 		if remainingRounds--; remainingRounds <= 0 || !isQuorumUndecided(report.Probes) {
 			remainingRounds = 0
 			controlClient.SetGatewayReport(report)

@@ -41,7 +41,7 @@ func TestFirstReportHasTheFailedProbesOfNodesThatAreUp(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
 			controlClient := &isolatedClient{conclusiveTime: time.Now().Add(delay)}
-			runReports(ctx, controlClient, nil, nil, nil)
+			runReports(ctx, controlClient, nil, nil)
 			require.NotEmpty(t, controlClient.reports)
 			require.Len(t, controlClient.reports[0].Probes, 4)
 			require.Equal(t, isInconclusive, controlClient.reports[0].Probes[0].IsInconclusive)

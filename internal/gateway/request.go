@@ -41,8 +41,8 @@ type request struct {
 	identity
 	// allocation is set for the routes that require a grant.
 	allocation *client.Allocation
-	// grants has one element for each bucket that the request has opened. The allocation is zero for an admin key.
-	grants  []api.Permission
+	// grants has one element for each bucket that the request has opened.
+	grants  []requiredGrant
 	control *api.Client
 
 	// attempt is 0 for a read. requestID is zero unless the write is one with the other attempts of its call.
@@ -50,7 +50,6 @@ type request struct {
 	requestID cluster.UniqueID
 	// verifiedBody is nil until the body has passed its checks.
 	verifiedBody *payload
-	audit        auditState
 }
 
 func (r *request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }

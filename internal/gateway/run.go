@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/picoleta/ostraka/internal/audit"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
@@ -95,7 +94,7 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	defer reports.Wait()
 	defer stopReports()
 	reports.Go(func() {
-		runReports(reportContext, s3Handler.control, s3Handler.engine.GetNodePool(), s3Handler.metrics.certificate, config.AuditLog)
+		runReports(reportContext, s3Handler.control, s3Handler.engine.GetNodePool(), s3Handler.metrics.certificate)
 		time.AfterFunc(config.ShutdownDelay, func() { s3Handler.control.SetGatewayReport(nil) })
 	})
 	return http1.Serve(ctx, newPacedListener(listener, s3Handler.admission.requests.GetLoad), server)
@@ -133,13 +132,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	group, ctx := errgroup.WithContext(ctx)
 	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.
 	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
-	recorder := audit.NativeRecorder{
-		Log: config.AuditLog, IdentifyPeer: credentials.IdentifyPeer, GetKey: controlClient.GetKey,
-		FindAllocationName: audit.CacheNames(controlClient.FindCachedName),
-	}
-	group.Go(func() error {
-		return store.ServeForwardedWrites(forwardContext, forwardListener, recorder.WrapAcceptor)
-	})
+	group.Go(func() error { return store.ServeForwardedWrites(forwardContext, forwardListener) })
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():

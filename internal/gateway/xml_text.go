@@ -43,6 +43,21 @@ func appendCharacter(output []byte, character rune, encoded string) []byte {
 	}
 }
 
+// restoreSubstitutedBytes reverses the substitution, in a prefix or a marker that a client took from an earlier listing.
+func restoreSubstitutedBytes(text string) string {
+	restored := make([]byte, 0, len(text))
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		if character >= substituteBase {
+			restored = append(restored, byte(character-substituteBase))
+		} else {
+			restored = append(restored, text[:size]...)
+		}
+		text = text[size:]
+	}
+	return string(restored)
+}
+
 // replaceSubstitutesWithReferences turns each substitute into a character reference. If there is any, the result is not well-formed.
 func replaceSubstitutesWithReferences(document []byte) []byte {
 	if !bytes.ContainsFunc(document, func(character rune) bool { return character >= substituteBase }) {

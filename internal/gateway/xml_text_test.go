@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/picoleta/ostraka/internal/base/jsontext"
 )
 
 func FuzzEscapedTextIsWellFormedAndReversible(f *testing.F) {
@@ -18,6 +16,6 @@ func FuzzEscapedTextIsWellFormedAndReversible(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		var parsed string
 		require.NoError(t, xml.Unmarshal(append(appendEscapedText([]byte("<Key>"), text), "</Key>"...), &parsed))
-		require.Equal(t, text, jsontext.RestoreBytes(parsed))
+		require.Equal(t, text, restoreSubstitutedBytes(parsed))
 	})
 }

@@ -129,7 +129,7 @@ func (f *fileSystem) refreshIfExpired(ctx context.Context, n *node) error {
 	if f.runLocked(func() { isExpired = n.edit == nil && n.entry.getRemainingTimeout() == 0 }); !isExpired {
 		return nil
 	}
-	return f.refreshNode(ctx, n, withoutContent)
+	return f.refreshNode(ctx, n, false)
 }
 
 func (f *fileSystem) fillAttributeReply(n *node, out *fuse.AttrOut) {

@@ -25,9 +25,7 @@ type pathBases struct {
 	oldestRead stamp
 	// isRemoved means that this mount has removed oldestRead.
 	isRemoved bool
-	// removed is the last version that this mount has removed, until a save follows.
-	removed stamp
-	usedAt  uint64
+	usedAt    uint64
 }
 
 type processBase struct {
@@ -111,29 +109,12 @@ func (t *baseTable) recordRead(path string, reader process, seen stamp) {
 	}
 }
 
-// recordSave also advances the other processes of the saver's user that had the replaced version, because an application may save
-// through a child process. If the save replaced nothing, those are the processes that had the version which the user has removed.
-func (t *baseTable) recordSave(path string, saver process, replaced, saved stamp) {
+// recordSave advances all processes of the saver's user, because an application may save through a child process.
+func (t *baseTable) recordSave(path string, saver process, saved stamp) {
 	bases := t.setBase(path, saver, saved)
-	if replaced.contentVersion == 0 {
-		replaced = bases.removed
-	}
-	bases.isRemoved, bases.removed = false, stamp{}
-	bases.advanceProcesses(saver.userID, replaced, saved)
-	bases.endOldestRead(replaced)
-}
-
-// endOldestRead keeps oldestRead while a process that has missed the replaced version runs, because that may save through a child.
-func (b *pathBases) endOldestRead(replaced stamp) {
-	hasOldestRead := func(base processBase) bool { return base.stamp == b.oldestRead && base.process.isRunning() }
-	if b.oldestRead == replaced || !slices.ContainsFunc(b.processes, hasOldestRead) {
-		b.oldestRead = stamp{}
-	}
-}
-
-func (b *pathBases) advanceProcesses(userID uint32, replaced, saved stamp) {
-	for i := range b.processes {
-		if base := &b.processes[i]; base.process.userID == userID && base.stamp == replaced {
+	bases.oldestRead, bases.isRemoved = stamp{}, false
+	for i := range bases.processes {
+		if base := &bases.processes[i]; base.process.userID == saver.userID {
 			base.stamp, base.isRemoved = saved, false
 		}
 	}
@@ -148,7 +129,11 @@ func (t *baseTable) recordAppend(path string, saver process, previous, saved sta
 	if bases.oldestRead == previous {
 		bases.oldestRead = saved
 	}
-	bases.advanceProcesses(saver.userID, previous, saved)
+	for i := range bases.processes {
+		if base := &bases.processes[i]; base.process.userID == saver.userID && base.stamp == previous {
+			base.stamp = saved
+		}
+	}
 }
 
 func (t *baseTable) recordConflict(path string) {
@@ -163,9 +148,9 @@ func (t *baseTable) recordConflict(path string) {
 
 // recordRemoval follows the removal of the file at path by remover. The bases of readers remain, because the removal may be the first
 // step of a save. Those of a file that was only written end, because other machines may use the same temporary name.
-func (t *baseTable) recordRemoval(path string, remover process, removed stamp) {
+func (t *baseTable) recordRemoval(path string, remover process) {
 	if bases := t.paths[path]; bases != nil {
-		bases.isRemoved, bases.removed = true, removed
+		bases.isRemoved = true
 		for i := range bases.processes {
 			if base := &bases.processes[i]; base.process.userID == remover.userID {
 				base.isRemoved = true
@@ -178,13 +163,11 @@ func (t *baseTable) recordRemoval(path string, remover process, removed stamp) {
 	}
 }
 
-// recordCreation follows the creation of an empty file at path. It ends the base of creator, and those of its user that were current.
+// recordCreation follows the creation of an empty file at path by creator, whose user then has no earlier version of it.
 func (t *baseTable) recordCreation(path string, creator process) {
 	if bases := t.paths[path]; bases != nil {
-		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool {
-			return base.process == creator || (base.process.userID == creator.userID && base.stamp == bases.removed)
-		})
-		bases.endOldestRead(bases.removed)
+		bases.oldestRead = stamp{}
+		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool { return base.process.userID == creator.userID })
 	}
 }
 

@@ -32,7 +32,7 @@ func TestSaveAdvancesOnlyItsUsersProcesses(t *testing.T) {
 	table.recordRead("file", editor, loaded)
 	table.recordRead("file", colleague, loaded)
 	require.Equal(t, loaded, table.findBase("file", child))
-	table.recordSave("file", child, loaded, saved)
+	table.recordSave("file", child, saved)
 	require.Equal(t, saved, table.findBase("file", editor))
 	require.Equal(t, loaded, table.findBase("file", colleague))
 	require.Zero(t, table.findBase("file", process{id: 4}))

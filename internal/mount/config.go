@@ -34,9 +34,6 @@ type Config struct {
 	// CacheDirectory takes up to CacheBytes of cached content, unsaved content that exceeds the memory, and failed saves.
 	CacheDirectory string
 	CacheBytes     int64
-	// UsesDirectReads bypasses the kernel's cache for all large files, which nearly doubles the rate of one stream. It is off by default,
-	// because each short or repeated read then costs a request. Set it where programs read 128 KiB or more at once: journal/mount-speed.md.
-	UsesDirectReads bool
 	// Timeout bounds each wait for a quorum.
 	Timeout time.Duration
 

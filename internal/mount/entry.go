@@ -48,12 +48,6 @@ func (e *entry) isPresent() bool { return e.fileID != 0 }
 
 func (e *entry) isStored() bool { return e.contentVersion != 0 }
 
-// isSupersededBy reports whether known is other content that has replaced e.
-// A rename or a change of attributes advances known.version without showing that its content is still current.
-func (e *entry) isSupersededBy(known *entry) bool {
-	return e.version < known.version && (e.fileID != known.fileID || e.contentVersion < known.contentVersion)
-}
-
 // requireSameAttributes follows the condition on the stamp, so its failure means that only the attributes or the path have changed.
 func (e *entry) requireSameAttributes(m *engine.Mutation, path string) {
 	m.AddCondition(history.Condition{Kind: history.ConditionVersion, Path: path, Version: e.fileVersion})

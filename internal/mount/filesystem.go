@@ -91,12 +91,6 @@ func (f *fileSystem) getNode(id uint64) *node {
 	return f.nodes[id]
 }
 
-func (f *fileSystem) getName(n *node) (parent *node, name string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return n.parent, n.name
-}
-
 // runLocked calls action with the mutex held.
 func (f *fileSystem) runLocked(action func()) {
 	f.mutex.Lock()
@@ -131,6 +125,3 @@ func (f *fileSystem) Forget(id, lookupCount uint64) {
 
 // invalidatePages makes the kernel read n again. The caller must hold no lock, because the kernel waits for reads in progress.
 func (f *fileSystem) invalidatePages(n *node) { f.server.InodeNotify(n.id, 0, 0) }
-
-// invalidateAttributes makes the kernel ask for the size of n before it reports the end of the file. It waits for nothing.
-func (f *fileSystem) invalidateAttributes(n *node) { f.server.InodeNotify(n.id, -1, 0) }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	prefetchedFrameCount = 4
+	prefetchedFrameCount = 2
 	// maxPrefetchedFrameBytes leaves the remainder of a larger frame to the read-ahead within the file.
 	maxPrefetchedFrameBytes = 24 << 20
 	// maxSequenceCount bounds the sequences of one directory that are followed at a time, such as the passes of a render.
@@ -32,27 +32,26 @@ func makeNextFrameName(name string) string {
 }
 
 // recordFrameOpen starts to fetch the next frames if n follows a frame that was opened before. The caller holds the mutex.
-func (f *fileSystem) recordFrameOpen(n *node) (isNextFrame bool) {
+func (f *fileSystem) recordFrameOpen(n *node) {
 	if n.entry.size <= erasure.InlineLimit {
-		return false
+		return
 	}
 	directory, nextName := n.parent, makeNextFrameName(n.name)
 	if nextName == "" {
-		return false
+		return
 	}
-	if isNextFrame = directory.nextFrameNames[n.name]; isNextFrame {
+	if directory.nextFrameNames[n.name] {
 		delete(directory.nextFrameNames, n.name)
 		go f.prefetchFrames(directory, nextName)
 	} else if directory.nextFrameNames == nil || len(directory.nextFrameNames) >= maxSequenceCount {
 		directory.nextFrameNames = map[string]bool{}
 	}
 	directory.nextFrameNames[nextName] = true
-	return isNextFrame
 }
 
 func (f *fileSystem) prefetchFrames(directory *node, name string) {
 	for range prefetchedFrameCount {
-		frame, err := f.readName(f.lifetime, directory, name, withoutContent)
+		frame, err := f.readName(f.lifetime, directory, name, false)
 		if err != nil || !frame.isPresent() || !f.cache.HasSpaceForReadAhead() {
 			return
 		}

@@ -51,8 +51,7 @@ func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 }
 
 // FsyncDir has nothing to do, because each change of a name is committed before it returns.
-// After ENOSYS, the kernel reports success for this and each later call, without a request.
-func (*fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.ENOSYS }
+func (*fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
 func (f *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, directory *node) error {

@@ -76,7 +76,7 @@ func (f *fileSystem) useLock(n *node, in *fuse.LkIn, use func(*ownedLock) error)
 func (f *fileSystem) endLockUse(v *volume, l *ownedLock) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	l.useCount, v.lockedAt = l.useCount-1, time.Now()
+	l.useCount--
 	if _, isHeld := l.GetCondition(); !isHeld && l.useCount == 0 {
 		delete(v.locks, l.key)
 	}

@@ -19,24 +19,12 @@ import (
 
 const (
 	maxNameLength = 255
-	// maxUnopenedCount is the number of lookups without an open after which a thread's lookups are taken for those of stat.
+	// maxUnopenedCount is the number of lookups without an open after which a thread's lookups fetch no content.
 	maxUnopenedCount = 3
-	// lockUseTimeout is how long after a lock stat stays exact. SQLite uses it to find another machine's journal.
-	lockUseTimeout = 10 * time.Second
 )
 
-// contentScope is how much of a file's content a read of its name brings.
-type contentScope int
-
-const (
-	withoutContent contentScope = iota
-	withInlineContent
-	// withStripe also covers a file of one stripe, even if that is cached.
-	withStripe
-)
-
-// Lookup lets the kernel cache the name of a file only for a thread that seems not to open it.
-// So an open begins with a lookup, which is its one quorum read, and brings a small file's content.
+// Lookup lets the kernel cache only the names of directories. So each open of a file begins with a lookup,
+// which is its one quorum read, and brings a small file's content.
 func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
 		if parent.volume == nil && parent.parent != nil {
@@ -49,38 +37,30 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return nil
 		}
 		defer recordDuration(&f.metrics.lookupLatency, time.Now())
-		scope, mayCacheName := f.predictUse(header.Pid, parent, name)
+		var withData bool
+		f.threads.updateThread(header.Pid, func(sender *thread) { withData = sender.unopenedCount < maxUnopenedCount })
 		var child *node
-		err := f.refreshName(ctx, parent, name, scope, func(current *node, found *entry) {
+		err := f.refreshName(ctx, parent, name, withData, func(current *node, found *entry) {
 			if child = current; child == nil && found.isPresent() {
 				child = f.addNode(parent.volume, parent, name, *found)
 			}
 			if child != nil {
-				f.fillEntry(child, out, mayCacheName || child.fileType.IsDir())
+				f.fillEntry(child, out, child.fileType.IsDir())
 			}
 		})
-		f.threads.updateThread(header.Pid, func(sender *thread) { sender.recordLookup(name, child) })
+		f.threads.updateThread(header.Pid, func(sender *thread) {
+			if sender.reopenedNode != nil {
+				sender.reopenedNode = child
+			}
+			if child != nil && child.fileType.IsRegular() {
+				sender.unopenedCount++
+			}
+		})
 		if err == nil && child == nil {
-			return f.lookUpAbsentName(ctx, parent, name, out)
+			return f.lookUpSnapshotDirectory(parent, name, out)
 		}
 		return err
 	})
-}
-
-// predictUse judges a lookup by what followed the thread's previous ones, because the kernel does not name the system call.
-func (f *fileSystem) predictUse(threadID uint32, parent *node, name string) (scope contentScope, mayCacheName bool) {
-	var sender thread
-	var isKnown, usesLocks bool
-	f.threads.updateThread(threadID, func(found *thread) { sender = *found })
-	f.runLocked(func() {
-		isKnown, usesLocks = parent.children[name] != nil, len(parent.volume.locks) > 0 || time.Since(parent.volume.lockedAt) < lockUseTimeout
-	})
-	if sender.unreadCount == 0 && sender.hasRead && !isKnown {
-		scope = withStripe
-	} else if sender.unreadCount < maxUnopenedCount {
-		scope = withInlineContent
-	}
-	return scope, (sender.unopenedCount >= maxUnopenedCount && !usesLocks) || parent.volume.isSnapshot()
 }
 
 // lookUpLocally answers for an unpublished file that has content.
@@ -101,9 +81,7 @@ func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 	out.NodeId = n.id
 	f.fillAttributes(n, &out.Attr)
 	out.SetAttrTimeout(n.entry.getRemainingTimeout())
-	// An open through a cached link would reach its earlier target.
-	isCheckedAtOpen := n.fileType.IsRegular() && !f.isUsedBySamba.Load()
-	if mayCacheName && (n.fileType.IsDir() || isCheckedAtOpen || n.volume.isSnapshot()) {
+	if mayCacheName && (n.fileType.IsDir() || !f.isUsedBySamba.Load()) {
 		out.SetEntryTimeout(out.AttrTimeout())
 		n.cachedAt = time.Now()
 	} else if time.Since(n.cachedAt) > cacheTimeout {
@@ -121,7 +99,7 @@ func checkName(parentPath, name string) error {
 }
 
 // readName reads what is stored under a name of parent, with one quorum read.
-func (f *fileSystem) readName(ctx context.Context, parent *node, name string, scope contentScope) (entry, error) {
+func (f *fileSystem) readName(ctx context.Context, parent *node, name string, withData bool) (entry, error) {
 	if found, isKnown := f.findUnchangingEntry(parent, name); isKnown {
 		return found, nil
 	}
@@ -141,28 +119,26 @@ func (f *fileSystem) readName(ctx context.Context, parent *node, name string, sc
 	}
 	// Unlike a search for any file in the directory, a read of its marker waits for no write to those files.
 	if hasMarker {
-		if found, err := f.readPath(ctx, v, parentPath+name+"/", withoutContent); err != nil || found.fileType.IsDir() {
+		if found, err := f.readPath(ctx, v, parentPath+name+"/", false); err != nil || found.fileType.IsDir() {
 			return found, err
 		}
 	}
-	return f.readPath(ctx, v, parentPath+name, scope)
+	return f.readPath(ctx, v, parentPath+name, withData)
 }
 
 // readPath returns the file at path, else the symbolic link, else the directory. A path that ends with a slash is only a marker.
-func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, scope contentScope) (found entry, err error) {
-	query, startedAt := history.Query{Kind: history.QueryFile, Path: path, MayPin: true}, time.Now()
+func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withData bool) (found entry, err error) {
+	query, startedAt := history.Query{Kind: history.QueryFile, Path: path}, time.Now()
 	if !strings.HasSuffix(path, "/") {
 		query.FallbackSuffix = posixattr.LinkSuffix
 	}
-	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: scope != withoutContent, WithStripe: scope == withStripe})
+	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: withData})
 	if err != nil {
 		return entry{}, err
 	}
 	answer := result.Answer
 	if blob, isInline := answer.GetInlineBlob(); isInline && result.Data != nil {
 		f.cache.AddBlob(v.Allocation, blob, result.Data)
-	} else if data := result.TakeStripe(); len(data) > 0 && int64(len(data)) == answer.File.Extents[0].Blob.Size {
-		f.cache.AddBlob(v.Allocation, answer.File.Extents[0].Blob, data)
 	}
 	candidates := answer.Entries
 	if answer.File != nil {
@@ -171,8 +147,7 @@ func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, scope
 	for i := 0; i < len(candidates) && !found.isPresent(); i++ {
 		if candidate := f.convertEntry(&candidates[i]); candidates[i].Path == strings.TrimSuffix(path, "/")+candidate.suffix {
 			found = candidate
-			source := v.makeFileSource(candidates[i].Path, found.fileVersion, answer.Version)
-			found.content = content.NewVersion(source, candidates[i].File.Extents)
+			found.content = content.NewVersion(v.MakeSource(answer.Version), candidates[i].File.Extents)
 		}
 	}
 	found.version, found.readAt = answer.Version, startedAt
@@ -187,11 +162,11 @@ func (f *fileSystem) convertEntry(listed *history.Entry) entry {
 }
 
 // refreshName reads a name, and updates or detaches its node. It then calls use with the mutex held, and with that node or nil.
-func (f *fileSystem) refreshName(ctx context.Context, parent *node, name string, scope contentScope, use func(*node, *entry)) error {
+func (f *fileSystem) refreshName(ctx context.Context, parent *node, name string, withData bool, use func(*node, *entry)) error {
 	for {
 		var child *node
 		f.runLocked(func() { child = parent.children[name] })
-		found, err := f.readName(ctx, parent, name, scope)
+		found, err := f.readName(ctx, parent, name, withData)
 		if err != nil {
 			return err
 		}
@@ -226,7 +201,7 @@ func (f *fileSystem) refreshName(ctx context.Context, parent *node, name string,
 // The caller holds the mutex, and the lock of locked unless that is nil.
 func (f *fileSystem) mergeEntry(n *node, found *entry, locked *node) bool {
 	switch {
-	case n == nil || found.isSupersededBy(&n.entry):
+	case n == nil || found.version < n.entry.version && found.stamp != n.entry.stamp:
 		return true
 	case found.stamp == n.entry.stamp && found.fileType == n.fileType, found.fileType.IsDir() && n.fileType.IsDir():
 		n.updateEntry(found)
@@ -275,20 +250,20 @@ func (n *node) adoptVersion(found *entry) {
 	n.entry, n.hasOutdatedPages = *found, true
 }
 
-// refreshNode reads the name of n again, unless n has lost it. Of unpublished files, only an empty one needs that, and only with content.
-func (f *fileSystem) refreshNode(ctx context.Context, n *node, scope contentScope) error {
+// refreshNode reads the name of n again, unless n has lost it. Of unpublished files, only an empty one needs that, and only withData.
+func (f *fileSystem) refreshNode(ctx context.Context, n *node, withData bool) error {
 	var parent *node
 	var name string
 	var isRoot, isAttached bool
 	f.runLocked(func() {
 		parent, name, isRoot = n.parent, n.name, n.isVolumeRoot()
-		isAttached = n.isAttached() && (!n.isUnpublished() || scope != withoutContent && n.isEmptyCreation())
+		isAttached = n.isAttached() && (!n.isUnpublished() || withData && n.isEmptyCreation())
 	})
 	switch {
 	case isRoot:
 		return f.refreshRoot(ctx, n)
 	case isAttached:
-		return f.refreshName(ctx, parent, name, scope, func(*node, *entry) {})
+		return f.refreshName(ctx, parent, name, withData, func(*node, *entry) {})
 	default:
 		return nil
 	}
@@ -299,7 +274,7 @@ func (f *fileSystem) refreshRoot(ctx context.Context, root *node) error {
 	if f.config.Prefix == "" {
 		return nil
 	}
-	found, err := f.readPath(ctx, root.volume, f.config.Prefix, withoutContent)
+	found, err := f.readPath(ctx, root.volume, f.config.Prefix, false)
 	if err != nil {
 		return err
 	}

@@ -147,7 +147,7 @@ func (f *fileSystem) findChild(ctx context.Context, parent *node, name string) (
 		}
 	}
 	if f.runLocked(func() { retain(parent.children[name], new(entry)) }); child == nil {
-		err = f.refreshName(ctx, parent, name, withoutContent, retain)
+		err = f.refreshName(ctx, parent, name, false, retain)
 	}
 	if err == nil && child == nil {
 		return nil, syscall.ENOENT
@@ -209,7 +209,7 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 			m.AddCondition(base.makeCondition(path))
 			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})
 		}, func(result *history.Result) {
-			v.bases.recordRemoval(path, sender, n.entry.stamp)
+			v.bases.recordRemoval(path, sender)
 			n.markRemoved(result)
 		})
 		if errors.Is(err, engine.ErrPathAbsent) {

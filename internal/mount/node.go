@@ -38,10 +38,6 @@ type node struct {
 	creation *creation
 	// nextFrameNames are the names in the directory that would continue a numbered sequence of opens.
 	nextFrameNames map[string]bool
-	// hasShortReads means that a program has read a frame of the directory in small parts. wasRead is for a file.
-	hasShortReads, wasRead bool
-	// names is nil until a lookup has missed in this directory of a snapshot.
-	names *nameSet
 	// isUnlinked means that this mount has removed the file, so its changes are never saved.
 	isUnlinked bool
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.

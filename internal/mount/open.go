@@ -33,9 +33,6 @@ type fileHandle struct {
 	unreadBase stamp
 	hasWritten bool
 	flockType  uint32
-	// isDirect means that reads bypass the kernel's cache. shortReadCount counts those of them for which that is slower.
-	isDirect       bool
-	shortReadCount int
 	// isUnrefreshed means that the last lock did not find the file under its name. It may have other content under a new one.
 	isUnrefreshed bool
 	// isClosed means that some descriptor was closed. Another one, or a mapping, may remain.
@@ -76,25 +73,22 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		}
 	}
 	var h *fileHandle
-	var isRepeated, hasOutdatedSize bool
+	var isRepeated bool
 	f.threads.updateThread(header.Pid, func(sender *thread) { isRepeated = sender.reopenedNode == n })
 	isRead := mask&fuse.R_OK != 0 && flags&syscall.O_TRUNC == 0
 	err := f.useCurrentFile(ctx, n, header, isRead, func() error {
 		if err := n.checkAccess(header.Uid, mask); err != nil {
 			return err
 		}
-		h, hasOutdatedSize = f.addHandle(n, opener, flags, out), n.hasOutdatedPages
+		h = f.addHandle(n, opener, flags, out)
 		// A reader of an edit that will conflict does not see the stored version.
 		if isRead && n.entry.isStored() && (n.edit == nil || !n.edit.isOutdated) {
 			h.unreadBase, h.base = h.base, n.entry.stamp
 			n.volume.bases.recordRead(n.getPath(), opener, n.entry.stamp)
-			f.chooseReadMode(h, f.recordFrameOpen(n), out)
+			f.recordFrameOpen(n)
 		}
 		return nil
 	})
-	if hasOutdatedSize {
-		f.invalidateAttributes(n)
-	}
 	if err != nil || flags&syscall.O_TRUNC == 0 {
 		return err
 	}
@@ -102,26 +96,19 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		f.releaseHandle(n, out.Fh)
 	}
 	if errors.Is(err, errOutdatedNode) {
-		f.expectRepeatedOpen(header.Pid, n)
+		f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopenedNode = n })
 	}
 	return err
 }
 
-// expectRepeatedOpen follows an open of n that has failed with errOutdatedNode.
-func (f *fileSystem) expectRepeatedOpen(threadID uint32, n *node) {
-	_, name := f.getName(n)
-	f.threads.updateThread(threadID, func(sender *thread) { sender.reopenedNode, sender.reopenedName = n, name })
-}
-
 // useCurrentFile calls use, with the mutex held, if n had its name at some time during the caller's system call.
 // Otherwise it returns ESTALE, and the kernel repeats the call after a lookup.
-func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, header *fuse.InHeader, isRead bool, use func() error) (err error) {
-	scope := withoutContent
+func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, header *fuse.InHeader, withData bool, use func() error) (err error) {
 	var isRepeated, isUsed bool
 	f.threads.updateThread(header.Pid, func(sender *thread) {
-		isRepeated, sender.reopenedNode, sender.reopenedName, sender.unopenedCount = sender.reopenedNode == n, nil, "", 0
-		if isRead {
-			scope, sender.unreadCount, sender.hasRead = withInlineContent, 0, true
+		isRepeated, sender.reopenedNode = sender.reopenedNode == n, nil
+		if withData {
+			sender.unopenedCount = 0
 		}
 	})
 	useIf := func(isCurrent bool) {
@@ -134,20 +121,18 @@ func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, header *fuse.I
 	}
 	// A node that keeps its name lacks its content only if a save on this mount has overtaken the read.
 	for isAttached := true; isAttached; {
-		parent, name := f.getName(n)
-		if err := f.refreshNode(ctx, n, scope); err != nil {
+		if err := f.refreshNode(ctx, n, withData); err != nil {
 			return err
 		}
 		f.runLocked(func() {
 			isAttached = n.isAttached()
-			// After a rename on this mount, the read of the earlier name says nothing about n.
-			useIf(isAttached && n.parent == parent && n.name == name)
+			useIf(isAttached)
 		})
 		if isUsed {
 			return err
 		}
 	}
-	f.expectRepeatedOpen(header.Pid, n)
+	f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopenedNode = n })
 	return errOutdatedNode
 }
 
@@ -170,8 +155,9 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 	if !h.isWritable || h.base == n.entry.stamp {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
-	// Direct writes save a copy. They ignore O_SYNC.
-	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && f.supportsDirectIO() {
+	// Direct writes save a copy. They ignore O_SYNC, and update other handles' pages only since Linux 6.6, which has this capability.
+	isCoherent := f.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && isCoherent {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return h
@@ -214,7 +200,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		n := f.addNode(parent.volume, parent, name, created)
 		n.creation = &creation{opener, startedAt, max(created.version, parent.lookupVersion)}
 		if in.Flags&syscall.O_EXCL != 0 {
-			n.volume.bases.recordSave(n.getPath(), opener, stamp{}, created.stamp)
+			n.volume.bases.recordSave(n.getPath(), opener, created.stamp)
 		} else if !created.isStored() {
 			f.beginEdit(n, opener)
 		}

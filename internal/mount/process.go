@@ -50,25 +50,12 @@ func findInstance(processID int) uint64 {
 type thread struct {
 	process            process
 	usedAt, resolvedAt time.Time
-	// unopenedCount is the number of files that the thread has looked up since it last opened one, and unreadCount since it did for reading.
-	unopenedCount, unreadCount int
-	hasRead                    bool
+	// unopenedCount is the number of files that the thread has looked up since it last opened one for reading.
+	unopenedCount int
 	// The kernel repeats a call once after ESTALE. reopenedNode is the node that the repeated open has looked up,
 	// and refusedPath the path of a conflict that the repetition will find again.
 	reopenedNode *node
 	refusedPath  string
-	// reopenedName is empty unless the repeated open has yet to look up that last component of its path.
-	reopenedName string
-}
-
-// recordLookup follows a lookup of name. found may be nil.
-func (t *thread) recordLookup(name string, found *node) {
-	if t.reopenedNode = nil; t.reopenedName != "" && (name == t.reopenedName || found == nil || !found.fileType.IsDir()) {
-		t.reopenedNode, t.reopenedName = found, ""
-	}
-	if found != nil && found.fileType.IsRegular() {
-		t.unopenedCount, t.unreadCount = t.unopenedCount+1, t.unreadCount+1
-	}
 }
 
 // threadTable is safe for concurrent use.

@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -32,8 +31,6 @@ type rename struct {
 	isTargetDeleted bool
 	// replaced, unless nil, is what the new name had when the sender created the source. It applies if the sender has no base.
 	replaced *entry
-	// requiredTarget is the version of the target on which the last attempt was conditional, or zero.
-	requiredTarget stamp
 }
 
 func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -83,7 +80,7 @@ func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
 func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	v, found := r.source.volume, entry{}
 	if r.replaced != nil {
-		if found, err = f.readName(ctx, r.newParent, r.newName, withoutContent); err != nil {
+		if found, err = f.readName(ctx, r.newParent, r.newName, false); err != nil {
 			return err
 		}
 	}
@@ -192,11 +189,10 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 		if r.replaced != nil {
 			base = r.replaced.stamp
 		}
-		if r.requiredTarget = (stamp{}); r.isTargetDeleted || (r.replaced != nil && !r.replaced.isStored()) {
+		if r.isTargetDeleted || (r.replaced != nil && !r.replaced.isStored()) {
 			m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: targetPath})
 		} else if r.checksBases && base != (stamp{}) {
 			m.AddCondition(base.makeCondition(targetPath))
-			r.requiredTarget = base
 		}
 		// A file replaces a symbolic link, and the reverse.
 		otherPath := targetPath
@@ -238,18 +234,16 @@ func (r *rename) findInheritedAttributes() attributeChanges {
 
 func (r *rename) applyFileRename(result *history.Result) {
 	source, bases := r.source, &r.source.volume.bases
-	bases.recordRemoval(source.getPath(), r.sender, source.entry.stamp)
+	bases.recordRemoval(source.getPath(), r.sender)
 	source.entry.attributes = r.findInheritedAttributes().applyTo(source.entry.attributes)
-	var replaced stamp
 	if r.target != nil {
-		replaced = r.target.entry.stamp
 		// Another user's writes to the replaced file become a conflict copy.
 		r.target.isUnlinked = !r.target.hasOtherWriter(r.sender.userID)
 	}
 	r.moveSource(result)
 	source.creation = nil
 	if source.fileType.IsRegular() {
-		bases.recordSave(source.getPath(), r.sender, cmp.Or(r.requiredTarget, replaced), source.entry.stamp)
+		bases.recordSave(source.getPath(), r.sender, source.entry.stamp)
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/engine"
-	"github.com/picoleta/ostraka/internal/engine/content"
 )
 
 const (
@@ -54,10 +53,6 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 		defer close(isUnmounted)
 		f.server.Serve()
 	}()
-	go f.pinOpenFiles()
-	if err := raiseReadAhead(config.Directory); err != nil {
-		config.Logger.Debug("the kernel keeps its default read-ahead", "error", err)
-	}
 	config.Monitor.SetSource(f)
 	config.OnMounted()
 	config.Logger.Info("mounted", "directory", config.Directory, "cache_directory", config.CacheDirectory)
@@ -84,7 +79,7 @@ func makeMountOptions(config *Config) *fuse.MountOptions {
 		// Without EnableLocks, the kernel would grant locks that other mounts do not see.
 		EnableLocks: true, EnableSymlinkCaching: true,
 		// HANDLE_KILLPRIV_V2 saves a request before each write. No file here has a setuid bit or a capability.
-		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
@@ -92,16 +87,6 @@ func makeMountOptions(config *Config) *fuse.MountOptions {
 		options.Options = []string{"ro"}
 	}
 	return options
-}
-
-// raiseReadAhead needs root. FUSE itself can only lower the kernel's 128 KiB, with which a stream costs 8 times the requests.
-func raiseReadAhead(directory string) error {
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, directory, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
-		return err
-	}
-	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", status.Dev_major, status.Dev_minor)
-	return os.WriteFile(setting, fmt.Append(nil, content.KernelReadAhead>>10), 0)
 }
 
 // prepareDirectories makes both directories absolute and usable. It removes the mount of a killed process.

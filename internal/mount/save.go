@@ -237,8 +237,10 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 
 // readOwnName returns what is stored under the name of n.
 func (f *fileSystem) readOwnName(ctx context.Context, n *node) (entry, error) {
-	parent, name := f.getName(n)
-	return f.readName(ctx, parent, name, withInlineContent)
+	var parent *node
+	var name string
+	f.runLocked(func() { parent, name = n.parent, n.name })
+	return f.readName(ctx, parent, name, true)
 }
 
 // commitDraft makes one attempt to store the edit of n, and ends the edit if it succeeds.
@@ -262,7 +264,7 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 	e.draft.Finish(prepared)
 	f.removeUnsavedContent(e)
 	if memorySize > maxSavedMemoryBytes {
-		go func() { _ = f.refreshNode(ctx, n, withoutContent) }() // The next save repeats a read that fails.
+		go func() { _ = f.refreshNode(ctx, n, false) }() // The next save repeats a read that fails.
 	}
 	return nil
 }
@@ -295,13 +297,13 @@ func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced 
 func (n *node) applySave(result *history.Result, prepared *content.Prepared) {
 	e, previous := n.edit, n.entry
 	n.entry.applyContentResult(result)
-	n.entry.content = prepared.MakeVersion(n.volume.makeFileSource(n.getPath(), result.Version, result.Version))
+	n.entry.content = prepared.MakeVersion(n.volume.MakeSource(result.Version))
 	n.entry.size, n.entry.attributes, n.edit = e.size, engine.DecodeAttributes(prepared.Body.Attributes), nil
 	if e.isAppend {
 		n.entry.appendBase = previous.appendBase
 		n.volume.bases.recordAppend(n.getPath(), e.saver, previous.stamp, n.entry.stamp)
 	} else {
-		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, n.entry.stamp)
+		n.volume.bases.recordSave(n.getPath(), e.saver, n.entry.stamp)
 	}
 	// Handles share their writes, so each one that had the previous version has this one.
 	for _, h := range n.handles {

@@ -18,8 +18,6 @@ import (
 // snapshotDirectoryName is the unlisted directory in a volume's root that has one further volume for each snapshot.
 const snapshotDirectoryName = ".snapshots"
 
-const maxRememberedNames = 10 * listingPageSize
-
 func (v *volume) isSnapshot() bool { return v.Handle.GetPinnedVersion() != nil }
 
 func (v *volume) makeSnapshotInodeMask(snapshot *client.Snapshot) uint64 {
@@ -39,52 +37,7 @@ func (f *fileSystem) openSnapshot(ctx context.Context, current *volume, name str
 	return f.newVolume(current.Handle.AtVersion(snapshot.Version), current.Allocation, current.makeSnapshotInodeMask(&snapshot)), nil
 }
 
-// nameSet has the names of a directory in a snapshot.
-type nameSet struct {
-	// isListed is nil until the listing has ended, and for a directory of over maxRememberedNames.
-	isListed map[string]bool
-}
-
-// lookUpAbsentName is Lookup for a name that is not stored.
-// In a snapshot it lists the directory once, because a search path makes programs try many names there.
-func (f *fileSystem) lookUpAbsentName(ctx context.Context, parent *node, name string, out *fuse.EntryOut) error {
-	if !parent.volume.isSnapshot() {
-		return f.lookUpSnapshotDirectory(parent, name, out)
-	}
-	var isFirst bool
-	f.runLocked(func() {
-		if isFirst = parent.names == nil; isFirst {
-			parent.names = new(nameSet)
-		}
-	})
-	if isFirst {
-		names := f.readNameSet(ctx, parent)
-		f.runLocked(func() { parent.names = names })
-	}
-	// The kernel caches a reply without a node as ENOENT.
-	out.SetEntryTimeout(time.Hour)
-	return nil
-}
-
-// readNameSet returns nil after a failure, so that the next miss repeats it.
-func (f *fileSystem) readNameSet(ctx context.Context, directory *node) *nameSet {
-	isListed := map[string]bool{}
-	for l := new(listing); !l.isComplete; {
-		if len(isListed) > maxRememberedNames {
-			return new(nameSet)
-		}
-		page, err := f.listFiles(ctx, directory, l)
-		if err != nil {
-			return nil
-		}
-		for i := range page {
-			isListed[page[i].name] = true
-		}
-	}
-	return &nameSet{isListed}
-}
-
-// lookUpSnapshotDirectory follows the search for a stored name, so the directory never hides a file.
+// lookUpSnapshotDirectory is Lookup for a name that is not stored. So the directory never hides a file.
 // It is no child of parent, which keeps it from being renamed or removed.
 func (f *fileSystem) lookUpSnapshotDirectory(parent *node, name string, out *fuse.EntryOut) error {
 	f.mutex.Lock()
@@ -136,8 +89,6 @@ func (f *fileSystem) findUnchangingEntry(parent *node, name string) (found entry
 	f.runLocked(func() {
 		if child := parent.children[name]; child != nil {
 			found, isKnown = child.entry, child.fileType.IsDir() || child.entry.content != nil
-		} else if names := parent.names; names != nil {
-			isKnown = names.isListed != nil && !names.isListed[name] && checkName(parent.getPath(), name) == nil
 		}
 	})
 	found.readAt = time.Now()

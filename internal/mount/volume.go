@@ -38,12 +38,9 @@ type volume struct {
 	mayBeReadOnly atomic.Bool
 	// pathLock is shared from the computation of a path to the end of its use. The rename of a directory holds it exclusively.
 	pathLock *semaphore.Weighted
-	pinner   pinner
 	// fileSystem.mutex guards the fields below.
 	bases baseTable
 	locks map[lockKey]*ownedLock
-	// lockedAt is the end of the last request for a lock.
-	lockedAt time.Time
 	// lateSaves has each closed handle whose release may save a file, with the time until which that release is expected.
 	lateSaves map[*fileHandle]time.Time
 	// shownIDs maps the ID of a file that has replaced an unpublished one to the ID of that, until its handles are closed.
@@ -94,7 +91,7 @@ func (v *volume) checkWriteGrant(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		v.mayBeReadOnly.Store(state.IsReadOnly())
+		v.mayBeReadOnly.Store(state.Settings.ReadOnly)
 	}
 	if v.isSnapshot() || v.mayBeReadOnly.Load() {
 		return syscall.EROFS

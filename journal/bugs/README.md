@@ -1,7 +1,7 @@
-# Bugs
+# Bugs of the format 2 release
 
 Each entry has who found the bug, its cause, its fix, its test and its cost. The scripts that they name belong to the independent tests; only those of
-[open bugs](../../docs/known-issues.md) are in this repository.
+[open bugs](../../README.md#known-issues) are in this repository.
 
 The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [controllers](leads-controllers.md), [engine](leads-engine.md), [gateway](leads-gateway.md), [node](leads-node.md).
 
@@ -180,9 +180,3 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Saves fail behind a large rename](write-behind-large-rename.md)
 - [Writes failed beside a slow, isolated or full member](writes-beside-impaired-members.md)
 - [Writes gave up while a quorum kept answering them](writes-give-up-with-a-quorum.md)
-- [A false conflict during a recovery](false-conflict-during-a-recovery.md)
-- [The first write to a paused home replaced a later save](first-write-to-a-paused-home.md)
-- [An open missed another mount's append](open-missed-an-append.md)
-- [A save advanced an outdated base](outdated-base-advanced-by-another-process.md)
-- [Prunes stalled the members of a busy allocation](prunes-stall-members.md)
-- [Slow rounds lost their ballots, and writes failed beside a quorum](slow-rounds-lose-ballots.md)

@@ -25,21 +25,4 @@ Three variants of the script then freed their space in 6 to 31 s. The store can 
 **Cost of the patch.** A checkpoint for each page with such a run, one more transfer for each prune while the snapshot does not fit, and three local keys.
 
 **Limit of the patch.** A member stays behind if scattered deletions or later files do not fit even after that.
-
-## The last records of a deleted allocation
-
-Found by a regression run of an earlier script: one member on a tmpfs of 32 MiB, 200 MiB of large files, 120 batches of 500 small ones, and then the allocation's deletion.
-
-**Symptom.** In 4 of 12 runs on a busy machine, the member's store waited for space for good, with every fragment still on the disk.
-
-**Cause.** The state transfer of a deleted allocation was exempt from the budget, "because it frees all else". But it freed the fragments only after its last page, and its pages hold the last 32 batch records.
-The runs that passed probably fetched them after the peers had [displaced them](../space-of-deletions.md#the-last-32-batches). A guess that the full member was the one that displaces them was wrong: with that forced, 1 of 3 runs failed.
-
-| Option | Result |
-|---|---|
-| Refuse pages that do not fit, as for other allocations | Not built. A member that is full of the allocation's metadata would never delete it |
-| **Delete the fragments when a page does not fit, and wait up to 30 s for that space** | Chosen. It is the deletion that the end of the transfer makes anyway. 6 of 6 runs freed the space, within 5.1 s, as did 12 of 12 with a first version that always deleted first |
-
-After the 30 s the pages use the reserve, as before. A tiny member that is full of metadata alone can therefore still fill its filesystem.
-
-**Test.** `TestFullMemberFreesADeletedAllocationBeforeItStoresItsRecords`.
+The rule does not help `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory`, where nothing is pruned.

@@ -18,5 +18,3 @@ The 250 grants then cost the three controllers 51, 64 and 125 MiB (one run).
 **Test.** `TestLargeTransactionCountsAsSeveralRaftEntries`.
 
 **Cost.** The write after a transaction of 128 KiB or more waits for one more commit. A follower that is over 200 entries, or 25 MiB, behind receives a snapshot.
-
-**Later.** The same grants cost 247 MiB again. A busy server may keep 256 MiB of garbage between collections; with 32 MiB for a controller, they cost 53 to 76 MiB (one run). Each grant still rewrites the key.

@@ -44,13 +44,13 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | A lost earlier version keeps the status degraded | [Fixed earlier](status-of-space-and-losses.md), below 100 of them | Ran its test |
 | A departed node's undecided batch blocks its erasure | Not reproduced: the successor's admission decides that version, and a handover copies the batch | Ran `TestAdmissionOfTheSuccessorDecidesTheTailOfALeftNode`; read the handover |
 | A member that is down, or cannot fit a current file, stops pruning | Open. [Passing it lost data](prune-past-full-members.md), and [a floor on its reserve](deletion-exceeds-full-member.md) did not help | `space_down_member_stops_pruning`, `space_file_larger_than_full_member_blocks_pruning` |
-| Three members without space for their missing history, and one down, stop deletions | [Addressed later](../space-of-deletions.md). Then open: [copying it regardless](full-members-block-deletions.md) hung the nodes | Ran `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory` |
-| Four members lack the space for a deletion's records | [Addressed later](../space-of-deletions.md). Then open; no fix tried. A write needs 7 members that store it | `TestKnownBugFullMembersRefuseALargeDeletion` |
+| Three members without space for their missing history, and one down, stop deletions | Open: [copying it regardless](full-members-block-deletions.md) hung the nodes | Ran `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory` |
+| Four members lack the space for a deletion's records | Open; no fix tried. A write needs 7 members that store it | `TestKnownBugFullMembersRefuseALargeDeletion` |
 | A full member stays behind after a large deletion | Open. [A fix was written](bulk-deletion-fills-filesystem.md), but not shown to be safe | `TestKnownBugPassedMemberKeepsPrunedFragments`, `node_snapshot_deletions_fill_filesystem` |
 | Deleted files keep their space for the retention, also on a full cluster | No fix is possible: the retention is a promise | Ran `TestKnownBugDeletedFileKeepsItsSpaceOnFullMembers` |
 | Overwrites are refused with 75% live data | Open: [earlier compaction](full-nodes.md) did not suffice. On an overloaded disk, a round of compaction took 1.5 to 2.3 s for 9 MiB of segments that were mostly live, against 3 MiB/s of new fragments. Pruning kept up. Delaying the saves would only make them time out | Ran `space_overwrites_refused_at_75_percent` twice, once with timings |
 | A copied range keeps its whole source | Open. References are counted for each blob, so freeing stripes changes the format. Streaming partial ranges would stream nearly every multipart copy of a large file | `storage_range_copy_keeps_whole_source`; read, no fix tried |
-| A deleted allocation keeps 32 batches | [Addressed later](../space-of-deletions.md). Then open. Later batches read them to detect duplicates, and the digest covers the results, so dropping them changes the format | Ran `core_deleted_allocation_keeps_last_batches`, which had lacked its Go program. No fix tried |
+| A deleted allocation keeps 32 batches | Open. Later batches read them to detect duplicates, and the digest covers the results, so dropping them changes the format | Ran `core_deleted_allocation_keeps_last_batches`, which had lacked its Go program. No fix tried |
 | A new pruning member restarts the ages of versions | A documented limit. It only delays a prune | Ran `TestKnownBugNewPruningMemberRestartsVersionAges`. No fix tried |
 
 ## Load and hostile keys
@@ -78,7 +78,7 @@ Only those with a test were run. Each is a documented wait or a late report, and
 | The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open; no fix tried. Reproduced only in virtual time, with 8,192 fragments and slow pages (`TestKnownBugFinalPassListsEveryStagedFragment`) |
 | A damaged fragment of an undecided write costs a handover one timeout | Open; no fix tried. The successor would otherwise commit the batch without knowing that it lacks the fragment (`TestKnownBugDamagedTentativeFragmentStallsAHandover`) |
 | During the salvage of a replaced node, a file can be named as lost until the next pass | Open; read, and no fix tried. The file is unreadable during that time ([limits](replaced-node-salvage.md)) |
-| A deleted allocation with fewer than 6 voters keeps an undecided batch | [Addressed later](../space-of-deletions.md). Then open, with no fix tried (`TestKnownBugDeletedAllocationWithFiveVotersKeepsUndecidedBatch`) |
+| A deleted allocation with fewer than 6 voters keeps an undecided batch | Open, with no fix tried (`TestKnownBugDeletedAllocationWithFiveVotersKeepsUndecidedBatch`) |
 | An upload's stripe that lacks holders is unreported for 1.5 s | The commit confirms it again |
 | A node that was replaced before its salvage does not serve from its earlier store | [Fixed](replaced-node-salvage.md) |
 

@@ -12,14 +12,3 @@ A time for each version would not do, because one version can supersede several 
 **Tests.** `TestEachLostFileHasItsOwnTimeout`, `TestFileWhoseStripesLackDifferentMembersIsNotLost`.
 
 **Cost.** Files that block different versions wait one after another. Repair remembers up to 65,536 lost blobs of an allocation instead of 100.
-
-## A second report, after pruning became a decision for each path
-
-**Symptom.** The first script failed again: the second file had no earlier version 35 s after its loss.
-
-**Cause.** The script's premise no longer held. It relied on the first lost file to block the whole allocation's pruning for 45 s. Now a lost file keeps only its own versions,
-so the second file's earlier version expired while that file was intact. A read showed that the version was gone before the script damaged anything of that file.
-A copy that overwrites the second file just before the damage passes, with the first file restored and with it still lost. `TestTimeoutOfARestoredFileDoesNotApplyToALaterLoss` is that scenario.
-
-**A real defect beside it.** The start time was cleared only when no file was kept. A file that regained a sixth fragment, and was lost again before it had eight, kept its first start time,
-so its earlier versions could go at once. A complete pass without a lost file now clears the time. `TestFileThatIsLostAgainGetsANewTimeout` failed before that.

@@ -30,18 +30,3 @@ Refusing every force until then was rejected: a cluster with fewer than 6 remain
 **Why that has no fix.** Take two clusters with one backup and one secrets file, of which the first later revokes the key. Both lose their controllers' disks, and restore while the nodes are down.
 The controllers then have equal inputs, and get an equal request. The second cluster's operator must be able to force, so the first one's revoked key can too.
 Only a changed input separates them. The controllers cannot change the operator's copy of the file. Refusing the revocation until the file changes would keep a leaked key valid, and a further credential would break the released command.
-
-## The revoked key could create another on empty controllers
-
-Found by a [later independent test](../independent-test-recovery.md). Empty controllers look like a new cluster until a node with data calls, so they accept the key in the secrets file.
-After its revocation and the loss of all controllers' disks, it created an admin key, which outlasted that recovery and the next.
-
-| Option | Verdict |
-|---|---|
-| Refuse new keys until nodes have registered | Not built. The processes of a new cluster start in any order, and a script may create its keys first |
-| Revoke all that the empty state has issued | Not built. It would also revoke acknowledged keys of a valid admin |
-| Note the empty state's keys in the header, and revoke them if a verifier shows one of them as revoked (chosen) | Nothing is stored or changed unless a key or role was created in that window |
-
-**Test.** `TestKeyFromEmptyControllersIsValidOnlyIfTheFirstAdminKeyIs`.
-
-**What remains.** In that window the key can pause repair, which the status shows. By reading, a modified client can also create and revoke a key with the ID of a real one, which revokes the real one.

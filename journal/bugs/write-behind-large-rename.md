@@ -1,8 +1,8 @@
 # Saves fail behind a large rename
 
-Status: superseded by [large-renames.md](../large-renames.md)
+Status: current
 
-Found by an independent test by a model (`engine_save_fails_behind_large_rename`), on a loaded machine. The format 2 release has it too. This entry has the first, failed attempt.
+Found by an independent test by a model (`engine_save_fails_behind_large_rename`), on a loaded machine. The format 2 release has it too. It is open, after one failed attempt.
 
 **Symptom.** During an `mv` of 80,000 files with 1,900 bytes of metadata each, puts ended with an unknown outcome after 4.4 s, also in another allocation on the same nodes. No loss was seen.
 
@@ -31,4 +31,4 @@ Traces of the second row show two further causes. No fix was tried for either.
 - A home passes no progress on to the origin. A forwarded write, also the rename itself, is therefore bypassed after the 10 s of one call.
 - An attempt that ends just before 4.4 s leaves the next one 0.5 s, although the members were making progress.
 
-**Test.** `TestLongRenameDelaysNoOtherAllocationAndExtendsTimeouts` replaces the expected failure, which paused whole nodes.
+**Test.** `TestKnownBugWriteFailsBehindLongPrefixOperation` is the expected failure.

@@ -44,17 +44,13 @@ func listAllocations(ctx context.Context, configPath string, nodes []string) (na
 		return nil, err
 	}
 	defer connection.Close()
-	isNamed := func(member cluster.Member) bool {
-		return slices.Contains(nodes, connection.GetMap().Nodes[member.Node].Name)
-	}
+	clusterMap := connection.GetMap()
+	isNamed := func(member cluster.Member) bool { return slices.Contains(nodes, clusterMap.Nodes[member.Node].Name) }
 	for allocation, err := range connection.ScanAllocations(ctx, api.AllocationQuery{}) {
 		if err != nil {
 			return nil, err
 		}
-		if err := connection.LoadGroupOf(ctx, allocation.ID); err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(connection.GetGroup(allocation.ID.Group).Members[:], isNamed) {
+		if slices.ContainsFunc(clusterMap.Groups[allocation.ID.Group].Members[:], isNamed) {
 			names = append(names, allocation.Name)
 		}
 	}

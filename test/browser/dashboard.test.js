@@ -133,43 +133,6 @@ test("nodes that are down show in the map, the redundancy and the histories", as
   await saveScreenshot("degraded");
 });
 
-test("a refresh keeps the selection, also beside text that changes", async () => {
-  await page.locator("#findings strong", { hasText: "node node-7" }).selectText();
-  await page.route("**/api/overview", async (route) => {
-    const json = await (await route.fetch()).json();
-    json.status?.findings.unshift({ kind: "node_slow", severity: "degraded", subject: "inserted", description: "", next_step: "" });
-    await route.fulfill({ json });
-  });
-  await waitForText("#findings li:first-child", "inserted");
-  assert.equal(await page.evaluate(() => String(getSelection())), "node node-7");
-  await page.unrouteAll({ behavior: "wait" });
-  await page.locator("#findings li", { hasText: "inserted" }).waitFor({ state: "detached" });
-  assert.equal(await page.evaluate(() => String(getSelection())), "node node-7");
-
-  const previous = await page.locator("#update-time").evaluate((element) => {
-    const [text] = element.childNodes;
-    getSelection()?.setBaseAndExtent(text, 0, text, "Updated".length);
-    return element.textContent ?? "";
-  });
-  await page.locator("#update-time", { hasNotText: previous }).waitFor();
-  assert.equal(await page.evaluate(() => String(getSelection())), "Updated");
-});
-
-test("a failed request has a plain cause and a next step", async () => {
-  await page.route("**/api/histories?*", (route) => route.fulfill({ status: 502, body: "<h1>Bad Gateway</h1>" }));
-  await selectAllocation("film");
-  await waitForText("#history-summary", /another server. Next step: check the proxy/);
-  await page.route("**/api/histories?*", (route) => route.abort());
-  await selectAllocation("film");
-  await waitForText("#history-summary", /cannot be reached. Next step: open the dashboard of another controller/);
-  await page.unrouteAll({ behavior: "wait" });
-  await page.evaluate(() => void (AbortSignal.timeout = () => AbortSignal.abort(new DOMException("signal timed out", "TimeoutError"))));
-  await selectAllocation("film");
-  await waitForText("#history-summary", /did not answer within 20 s. Next step/);
-  await page.reload();
-  await waitForText("#history-summary", "8 of 10 members");
-});
-
 test("the keyboard reaches the full hashes and the members' errors", async () => {
   await page.locator("summary").focus();
   await page.keyboard.press("Enter");
@@ -296,8 +259,6 @@ test("a controller and a gateway that are down show as findings", async () => {
 test("with nine nodes down, reads fail and the last member is not called current", async () => {
   killProcesses(...Array.from({ length: 9 }, (_, index) => `node-${index + 1}`));
   await waitForText("#findings li.critical", "refuses saves to its 1 allocation, and reads too");
-  await waitForText("#outage", /^Outage.*9 of 10 nodes.*Affected1 of 1 allocation.*saves fail in 1Rebuild.*Next stepstart the nodes/);
-  await saveScreenshot("outage");
   await waitForText("#figures", "1 not writable");
   await waitForText("#history-summary", "too few members answered");
   await waitForText("#histories th", "node-0may be behind");

@@ -46,11 +46,7 @@ func runCrashes(configPath, prefix string, interval, duration time.Duration) err
 	}
 	for range duration / interval {
 		slots := rand.Perm(cluster.MemberCount)[:1+rand.IntN(cluster.MemberCount-1)]
-		allocation := allocations[rand.IntN(len(allocations))]
-		if err := connection.Control.LoadGroupOf(ctx, allocation); err != nil {
-			return err
-		}
-		connection.NewWriter(allocation).CrashDuringPut("crashed", make([]byte, 4096), slots)
+		connection.NewWriter(allocations[rand.IntN(len(allocations))]).CrashDuringPut("crashed", make([]byte, 4096), slots)
 		time.Sleep(interval)
 	}
 	return nil

@@ -47,8 +47,6 @@ type coordinator struct {
 	witnesses    [N]runID
 	isNextNarrow bool
 	fastDecided  batchSet // checker state
-	// fastQuorumBatches is checker state too: the batches that fastQuorum members have accepted on the fast path.
-	fastQuorumBatches batchSet
 }
 
 // message is an Accept, or a Certify if parent is 0. It stays deliverable forever.
@@ -381,7 +379,7 @@ func (c *cluster) startRecovery(co *coordinator, used slotSet, preferFragments b
 	co.plan, co.chain, co.stored = plan, plan.kept, fragments
 	co.accepted, co.certified = [N]batchSet{}, [N]batchSet{}
 	if c.checksOnlyFastPath() {
-		c.checkFastPathBatches(co, replies)
+		c.checkFastPathBatches(co)
 	}
 	c.statistics[recoveryCount]++
 	if len(replies) == K {
@@ -496,8 +494,6 @@ func (c *cluster) deliverMessage(msg *message, slots slotSet) {
 	for rest := co.chain &^ co.plan.kept; rest != 0 && c.checksOnlyFastPath(); rest &= rest - 1 {
 		if index := rest.getFirst(); !c.batches[index].needsCertificate && countSets(&co.accepted, index) == N {
 			co.fastDecided = c.chains[index]
-		} else if !c.batches[index].needsCertificate && countSets(&co.accepted, index) >= fastQuorum {
-			co.fastQuorumBatches |= 1 << index
 		}
 	}
 	for rest := co.chain &^ co.decided &^ genesis; rest != 0 && acknowledged != 0; rest &^= 1 << rest.getHead() {

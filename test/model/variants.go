@@ -210,5 +210,4 @@ var variants = []variant{
 	{"r12-kept-narrow-stays-narrow", 0, narrowOnly, true, 0, 0, &witnessModel{0b1, keptNarrowStaysNarrow}, 1027},
 	{"r13-fast-path-behind-narrow", 0, narrowOnly, false, 0, 0, &witnessModel{0, fastPathBehindNarrow}, 2537},
 	{"r14-batch-omits-covered", 0, narrowOnly, false, 6, 0, &witnessModel{0, batchOmitsCovered}, 668658},
-	{"r15-old-disks-undo-decodable", 0, narrowOnly, true, 0, 0, &witnessModel{0b111, oldDisksUndoDecodable}, 2946},
 }

@@ -9,7 +9,7 @@ import (
 // Unless it is narrow, an inlineWrite has two fragments for each member, and fastQuorum members decide it without a certificate.
 type witnessModel struct {
 	// amnesiacs can each restart on any earlier state, repeatedly, also while their earlier process keeps running.
-	// With more than two, only checkFastPathBatches applies.
+	// With more than two, only the batches that all members have accepted are checked.
 	amnesiacs slotSet
 	defect    witnessDefect
 }
@@ -33,7 +33,6 @@ const (
 	batchOmitsCovered
 	fastPathBehindNarrow
 	keptNarrowStaysNarrow
-	oldDisksUndoDecodable
 	beginsWithNarrowTail // no defect of the rules: the first coordinator is of an earlier release
 	checksCertifiedPath  // no defect of the rules: it shows their limit
 )
@@ -104,8 +103,7 @@ func (c *cluster) mayHaveTakenFastPath(replies []replica, joiningCount, index in
 		return replyCount <= 1 && replyCount+joiningCount <= N-K
 	}
 	mayBeRebuilt := N-replyCount-joiningCount >= wideHolderCount || c.hasDefect(waitsBesideFourJoining)
-	isDecodable := len(replies)-replyCount >= wideHolderCount && !c.hasDefect(oldDisksUndoDecodable)
-	return witnessCount <= N-c.getFastQuorum(c.batches[index].ballot) && (replyCount <= N-K || isDecodable) && mayBeRebuilt
+	return witnessCount <= N-c.getFastQuorum(c.batches[index].ballot) && replyCount <= N-K && mayBeRebuilt
 }
 
 // findFastPathChain returns the longest extension of kept that the fast path may have decided.
@@ -237,24 +235,11 @@ func (c *cluster) planWithWitnesses(replies []replica, joiningCount int) recover
 	return plan
 }
 
-// checkFastPathBatches verifies that the plan of co keeps what the fast path of a lower ballot has decided: always if all members
-// accepted it, and otherwise if replies can rebuild it and no recovery with too few holders has rolled it back.
-func (c *cluster) checkFastPathBatches(co *coordinator, replies []replica) {
+// checkFastPathBatches verifies that the plan of co keeps what the fast path of a lower ballot has decided.
+func (c *cluster) checkFastPathBatches(co *coordinator) {
 	for i := range c.coordinators {
-		other := &c.coordinators[i]
-		required := other.fastDecided
-		for rest := other.fastQuorumBatches; rest != 0; rest &= rest - 1 {
-			chain := c.chains[rest.getFirst()]
-			lackingCount, _ := c.countLacking(replies, rest.getFirst())
-			if len(replies)-lackingCount >= wideHolderCount && !slices.ContainsFunc(c.coordinators, func(later coordinator) bool {
-				return later.ballot != co.ballot && ((later.ballot > other.ballot && later.chain != 0 && !later.chain.hasAll(chain)) ||
-					later.decided.hasConflict(chain))
-			}) {
-				required |= chain
-			}
-		}
-		if other.ballot < co.ballot && !co.plan.kept.hasAll(required) {
-			c.reportViolation(fastPathInvariant+": ballot %v keeps %v; the fast path has decided %v", co.ballot, co.plan.kept, required)
+		if other := &c.coordinators[i]; other.ballot < co.ballot && !co.plan.kept.hasAll(other.fastDecided) {
+			c.reportViolation(fastPathInvariant+": ballot %v keeps %v; the fast path has decided %v", co.ballot, co.plan.kept, other.fastDecided)
 		}
 	}
 }

@@ -138,8 +138,6 @@ func testGit(t *testing.T, f *fixture) {
 	const commit = "; git add .; git -c user.name=test -c user.email=test@example.com commit -qm test"
 	f.first.requireScript("git init -q; " + createTree + commit)
 	f.second.requireScript("echo more >>tree/a/large" + commit + "; git gc -q")
-	// Git reads as many bytes as lstat has shown, which may be 1 s old.
-	waitUntil(t, func() bool { return f.first.statFile("tree/a/large").Size == f.second.statFile("tree/a/large").Size })
 	require.Equal(t, "2\n", f.first.requireScript("git fsck --strict; git diff --exit-code HEAD; git rev-list --count HEAD"))
 }
 

@@ -48,7 +48,6 @@ func TestConflicts(t *testing.T) {
 		"LastWriterWins": testLastWriterWins, "RacingSaves": testRacingSaves,
 	}
 	for name, save := range saveMethods {
-		tests["OutdatedBase"+name] = func(t *testing.T, f *fixture) { testOutdatedBase(t, f, save) }
 		tests[name] = func(t *testing.T, f *fixture) {
 			f.PutFile("cut.edl", []byte("original"))
 			f.first.requireFile("cut.edl", "original")
@@ -139,27 +138,4 @@ func testRacingSaves(t *testing.T, f *fixture) {
 		copied = append(copied, content[strings.LastIndex(content, " ")+1:])
 	}
 	require.ElementsMatch(t, append(refused[0], refused[1]...), copied)
-}
-
-// testOutdatedBase lets another process of the editor's user extend a colleague's save, which the editor has not seen.
-func testOutdatedBase(t *testing.T, f *fixture, save func(path, content string) error) {
-	for _, script := range []string{
-		"sed -i s/theirs/extended/ cut.edl",
-		"read -r line <cut.edl; echo extended >cut.edl",
-		"sed -i.backup s/theirs/extended/ cut.edl",
-	} {
-		f.PutFile("cut.edl", []byte("original"))
-		f.first.requireFile("cut.edl", "original")
-		f.PutFile("cut.edl", []byte("theirs\n"))
-		f.first.requireScript(script)
-		_, err := f.first.runScript("echo child >temporary; cp temporary cut.edl")
-		require.Error(t, err, "the editor saves through a child process after %q", script)
-		require.ErrorIs(t, save(f.first.getPath("cut.edl"), "ours"), syscall.ESTALE, script)
-		f.RequireFile("cut.edl", []byte("extended\n"))
-
-		f.PutFile("cut.edl", []byte("theirs\n"))
-		f.first.requireFile("cut.edl", "theirs\n")
-		f.first.requireScript(script)
-		require.NoError(t, save(f.first.getPath("cut.edl"), "ours"), "the editor had the version that %q replaced", script)
-	}
 }

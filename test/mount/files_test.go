@@ -150,7 +150,6 @@ func testNames(t *testing.T, f *fixture) {
 	writeText(t, file, "open")
 	require.NoError(t, unix.Rename(f.first.getPath("shot"), f.first.getPath("target")))
 	require.NoError(t, file.Close())
-	require.NoError(t, f.first.openFile("target", os.O_RDONLY).Sync())
 	f.second.requireFile("target/open", "open")
 	f.second.requireFile("target/link", "a\n")
 	after := f.second.statFile("target/a")
@@ -245,7 +244,7 @@ func testPruning(t *testing.T, f *fixture) {
 		writeTextAt(t, file, "edit", offset)
 		require.NoError(t, file.Sync())
 	}
-	require.NoError(t, file.Close())
+	replaced := f.second.openFile("replaced", os.O_RDONLY)
 	probe, err := f.Open(t.Context(), "replaced")
 	require.NoError(t, err)
 	f.PutFile("replaced", nil)
@@ -254,5 +253,7 @@ func testPruning(t *testing.T, f *fixture) {
 		_, err := probe.ReadAt(make([]byte, 1), 0)
 		return errors.Is(err, client.ErrVersionPruned)
 	})
+	_, err = io.ReadAll(replaced)
+	require.ErrorIs(t, err, syscall.ESTALE)
 	f.second.requireFile("edited", "edit"+content[4:]+string(make([]byte, 1<<20))+"edit")
 }

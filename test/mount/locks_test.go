@@ -5,7 +5,6 @@ package mount
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"os"
 	"strconv"
 	"syscall"
@@ -16,14 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/engine"
-	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 func TestLocks(t *testing.T) {
 	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
 		"LockedCounter": testLockedCounter, "ByteRanges": testByteRanges, "NewLockFile": testNewLockFile, "SQLite": testSQLite,
-		"BusyHolders": testBusyHolders, "KilledWaiter": testKilledWaiter,
 	})
 }
 
@@ -66,9 +62,6 @@ func testByteRanges(t *testing.T, f *fixture) {
 	require.Len(t, locks, 2)
 	require.Equal(t, &client.ByteRange{Offset: 20, Length: 10}, locks[1].Range)
 	require.Regexp(t, fmt.Sprintf(`file: exclusive, bytes 0-9, held by .*, process %d,`, os.Getpid()), f.Cluster.MustRun("locks", f.GetName()))
-
-	require.NotContains(t, f.Cluster.MustRun("log", f.GetName()), "set-lock")
-	require.Contains(t, f.Cluster.MustRun("log", f.GetName(), "--full"), "set-lock")
 
 	require.ErrorIs(t, lockRange(theirs, unix.F_RDLCK, 9, 1), syscall.EAGAIN)
 	require.NoError(t, lockRange(theirs, unix.F_WRLCK, 10, 10))
@@ -115,46 +108,4 @@ func testSQLite(t *testing.T, f *fixture) {
 			sqlite3 -bail -cmd '.timeout 100000' -cmd 'pragma journal_mode=` + mode + `' ` + mode)
 		require.Equal(t, "30\nok\n", f.second.requireScript("sqlite3 "+mode+" 'select count(*) from clips; pragma integrity_check'"))
 	}
-}
-
-// waitForWaiters also requires that ListLocks omits them.
-func (f *fixture) waitForWaiters(t *testing.T, expectedCount int) {
-	query := history.Query{Kind: history.QueryLocks, LastFileID: math.MaxUint64}
-	waitUntil(t, func() bool {
-		answer, err := (*engine.Handle)(f.Allocation).BeginCall().RunQuery(t.Context(), query)
-		return err == nil && len(answer.Locks) == 1+expectedCount
-	})
-	var locks []client.LockInfo
-	f.Cluster.MustRunJSON(&locks, "locks", f.GetName())
-	require.Len(t, locks, 1)
-}
-
-// A holder that locks again at once follows the waiter, although that only polls.
-func testBusyHolders(t *testing.T, f *fixture) {
-	f.PutFile("file", []byte("holder"))
-	holder, waiter := f.first.openFile("file", os.O_RDWR), f.second.openFile("file", os.O_RDWR)
-	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
-	var waiting errgroup.Group
-	waiting.Go(func() error {
-		lockErr := unix.Flock(int(waiter.Fd()), unix.LOCK_EX)
-		_, writeErr := waiter.WriteString("waiter")
-		return cmp.Or(lockErr, writeErr, unix.Flock(int(waiter.Fd()), unix.LOCK_UN))
-	})
-	f.waitForWaiters(t, 1)
-	require.NoError(t, cmp.Or(unix.Flock(int(holder.Fd()), unix.LOCK_UN), unix.Flock(int(holder.Fd()), unix.LOCK_EX)))
-	require.Equal(t, "waiter", readStart(holder))
-	require.NoError(t, waiting.Wait())
-}
-
-func testKilledWaiter(t *testing.T, f *fixture) {
-	f.PutFile("file", nil)
-	holder, waiter := f.first.openFile("file", os.O_RDWR), f.second.openFile("file", os.O_RDWR)
-	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
-	var waiting errgroup.Group
-	waiting.Go(func() error { return unix.Flock(int(waiter.Fd()), unix.LOCK_EX) })
-	f.waitForWaiters(t, 1)
-	f.second.stopProcess(syscall.SIGKILL)
-	require.Error(t, waiting.Wait())
-	require.NoError(t, cmp.Or(unix.Flock(int(holder.Fd()), unix.LOCK_UN), unix.Flock(int(holder.Fd()), unix.LOCK_EX)))
-	f.waitForWaiters(t, 0)
 }

@@ -26,8 +26,7 @@ func TestOverlaps(t *testing.T) {
 		"RemovalAfterRefusal": testRemovalAfterRefusal, "DirectoryRenameDuringSave": testDirectoryRenameDuringSave,
 		"CloseAfterFailedUnlock": testCloseAfterFailedUnlock, "UnlockFollowsRelease": testUnlockFollowsRelease,
 		"LockOfDeletedFile": testLockOfDeletedFile, "LockOfRenamedFile": testLockOfRenamedFile,
-		"OpenAfterConcurrentCreation": testOpenAfterConcurrentCreation, "OpenAfterListingAndAppend": testOpenAfterListingAndAppend,
-		"OpenDuringOwnChange": testOpenDuringOwnChange, "OpenAfterUnrepeatedOpen": testOpenAfterUnrepeatedOpen,
+		"OpenAfterConcurrentCreation": testOpenAfterConcurrentCreation,
 	})
 }
 
@@ -308,17 +307,4 @@ func testDirectoryRenameDuringSave(t *testing.T, f *fixture) {
 	require.ErrorIs(t, stored.Close(), syscall.ESTALE)
 	f.RequireFile("c/stored", []byte("new"))
 	require.Equal(t, []string{"newer"}, readMatchingFiles(t, f.second.getPath("b/stored.conflict-*")))
-}
-
-// A listing lets the kernel cache the size.
-func testOpenAfterListingAndAppend(t *testing.T, f *fixture) {
-	f.PutFile("log", []byte("a"))
-	appender := f.second.openFile("log", os.O_WRONLY|os.O_APPEND)
-	for length := 2; length < 10; length++ {
-		_, err := os.ReadDir(f.first.directory)
-		require.NoError(t, err)
-		writeText(t, appender, "a")
-		require.NoError(t, appender.Sync())
-		f.first.requireFile("log", strings.Repeat("a", length))
-	}
 }

@@ -95,19 +95,3 @@ func testReadOnlyAllocation(t *testing.T, f *fixture) {
 	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{ReadOnly: new(false)}))
 	m.writeFile("file", "changed")
 }
-
-func TestWarmSnapshotNeedsNoNode(t *testing.T) {
-	f, large := newFixture(t, startCluster(t)), makeText("large", 2<<20)
-	f.PutFile("shots/small", []byte("small"))
-	f.first.requireScript("ln -s small shots/link; mkdir shots/empty")
-	f.createSnapshot(t, "inputs", large)
-	m := f.startMount(f.GetName(), "--at-snapshot", "inputs")
-	for _, absentName := range []string{"first", "second"} {
-		for _, path := range []string{absentName, "shots/" + absentName, "shots/empty/" + absentName} {
-			require.ErrorIs(t, unix.Access(m.getPath(path), 0), syscall.ENOENT)
-		}
-		m.requireFile("shots/file", large)
-		m.requireFile("shots/link", "small")
-		f.Cluster.Pause("node-0", "node-1", "node-2", "node-3", "node-4")
-	}
-}

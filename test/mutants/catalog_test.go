@@ -17,7 +17,7 @@ const (
 var _ = registerMutants([]mutant{
 	// The counterexamples of journal/commit-rule.md, under the same names.
 	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{
-		{witnessesFile, "-joiningCount >= erasure", "-maxLostCount*min(joiningCount, 1) >= erasure"},
+		{witnessesFile, "-joiningCount < erasure", "-maxLostCount*min(joiningCount, 1) < erasure"},
 	}},
 	{"read-quorum-five", "TestReadQuorumFive", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 5"}}},
 	{
@@ -157,7 +157,7 @@ var _ = registerMutants([]mutant{
 	},
 	{
 		"abort-releases-named-blob", simulatorTest, []edit{
-			{"replication/history/blobs.go", "if !found || !record.hasFragments() {", "if _ = record; true {"},
+			{"replication/history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"},
 		},
 	},
 })

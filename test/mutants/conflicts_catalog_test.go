@@ -24,9 +24,6 @@ var _ = registerMutants([]mutant{
 	{"time-at-a-paused-home-is-omitted", "internal/engine/router.TestHomeCountsTheTimeInItsSocket", []edit{
 		{"engine/router/home_clock.go", "min(sentAt, request.SentBefore.Elapsed)", "max(sentAt, request.SentBefore.Elapsed)"},
 	}},
-	{"home-takes-undated-write", "internal/engine/router.TestFirstWriteToAPausedHomeReplacesNoLaterSave", []edit{
-		{"engine/router/home.go", "request.SentBefore.ClockID != r.clockID", "false"},
-	}},
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
 		{"node/node/write.go", "written.DeferReply()", ""},
 	}},

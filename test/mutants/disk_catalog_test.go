@@ -19,7 +19,7 @@ var _ = registerMutants([]mutant{
 		{recoveryFile, "!v.hasUnreadable", "true"},
 	}},
 	{"unreadable-fragment-confirms", "internal/node/repair.TestFileWithSevenFragmentsSurvivesReadErrorsOnTwoMembers", []edit{
-		{"replication/replica/stripes.go", "!missing.IsDamaged(address.Stripe)", "missing.Size >= 0"},
+		{"replication/replica/stripes.go", " && !missing.IsDamaged(address.Stripe)", ""},
 	}},
 	{"compaction-moves-wrong-bytes", "internal/node/storage.TestFlippedBitAffectsOneCheckpointedFragment", []edit{
 		{"node/storage/relocation.go", " && r.store.options.VerifyFragment(key, fragment)", ""},

@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 	{"earlier-key-prevails", latestKeyTest, []edit{{"controlplane/recovery/keys.go", "record.Serial >= stored.Serial && ", ""}}},
 	{"revoked-key-is-restored", peerKeysTest, []edit{{"controlplane/api/peer_revocations.go", "> key.ReductionCount", "== 2"}}},
 	{"outdated-key-is-changed", "internal/controlplane/server.TestGrantsDoNotChangeWhileAllRecordersOfAChangeMayBeUnreported", []edit{
-		{intersectionFile, "nodeCount-nodeCount/2+1", "0"},
+		{"controlplane/server/keys.go", "recovery.ChangeGrants.CheckTransaction(t)", "recovery.UseKeys.CheckTransaction(t)"},
 	}},
 	{"torn-log-votes", "internal/controlplane/etcdmember.TestTornLogRejoinsUnlessNoMajorityCouldAdmitIt", []edit{
 		{"controlplane/etcdmember/raft_log.go", "return errTornLog", "return nil"},

@@ -32,10 +32,7 @@ var _ = registerMutants([]mutant{
 		{"replication/history/effects.go", " || e.affectsFallbacks(query)", ""},
 	}},
 	// A lock has one holder, whatever the clocks and the delays.
-	{"broken-lock-keeps-its-lease", leaseExpiryTest, []edit{{locksFile, "case !isConflicting && !isAbandoned", "case !isAbandoned"}}},
-	{"waiter-has-a-lease", "internal/replication/history.TestReadyWaitersAreServedInOrder", []edit{
-		{locksFile, " && held.Turn != TurnAwaited", ""},
-	}},
+	{"broken-lock-keeps-its-lease", leaseExpiryTest, []edit{{locksFile, "&& !isConflicting && !isAbandoned", "&& !isAbandoned"}}},
 	{"delayed-lock-request-applies", delayedLockTest, []edit{{locksFile, "held.Sequence > requested.Sequence", "false"}}},
 	{"delayed-lock-request-revives-lease", delayedLockTest, []edit{{locksFile, " && held.Sequence >= condition.Version", ""}}},
 })

@@ -7,7 +7,6 @@ const (
 	controllerRecoveryFile = "controlplane/recovery/confirmation.go"
 	groupConfirmationFile  = "controlplane/recovery/confirmation.go"
 	recoveryQuorumFile     = "controlplane/recovery/quorum.go"
-	intersectionFile       = "controlplane/recovery/intersection.go"
 	phaseFile              = "controlplane/recovery/phase.go"
 	verdictFile            = "controlplane/recovery/verdicts.go"
 	verificationFile       = "controlplane/recovery/verification.go"
@@ -65,19 +64,13 @@ var _ = registerMutants([]mutant{
 	{"any-claimant-keeps-the-name", "internal/controlplane/recovery.TestNoClockDecidesBetweenUnrelatedHoldersOfAName", []edit{
 		{"controlplane/recovery/catalog.go", "len(latest) == 1", "len(latest) >= 1"},
 	}},
-	{"old-disks-hide-a-group", "internal/controlplane/server.TestNoGroupIsAcknowledgedThatTwoOldDisksCouldHide", []edit{
-		{intersectionFile, "MaxForgetfulRecorders = 2", "MaxForgetfulRecorders = 1"},
-	}},
-	{"old-disks-hide-a-revocation", recoverySchedulesTest, []edit{
-		{intersectionFile, "MaxForgetfulRecorders = 2", "MaxForgetfulRecorders = 1"},
-	}},
-	{"six-nodes-verify", recoverySchedulesTest, []edit{
-		{verificationFile, ">= CountRequiredVerifiers(s)", ">= min(6, CountRequiredVerifiers(s))"},
+	{"old-disk-hides-a-group", "internal/controlplane/server.TestNoGroupIsAcknowledgedThatOneOldDiskCouldHide", []edit{
+		{recoveryQuorumFile, "CountToleratedUnreportedNodes(s) + 2", "CountToleratedUnreportedNodes(s) + 1"},
 	}},
 	{"read-quorum-unreported", "internal/controlplane/server.TestNameIsNotDeniedWhileAReadQuorumIsUnreported", []edit{
-		{recoveryQuorumFile, "cluster.WriteQuorum - MaxForgetfulRecorders - 1", "cluster.DataCount"},
+		{recoveryQuorumFile, "cluster.DataCount - 1", "cluster.DataCount"},
 	}},
-	{"recovery-quorum-is-six", "internal/controlplane/recovery.TestConfirmationNeedsMoreMembersWhileMoreNodesAreUnreported", []edit{
+	{"recovery-quorum-is-six", "internal/controlplane/server.TestRecoveryConfirmsNothingWhileAReadQuorumIsUnreported", []edit{
 		{groupConfirmationFile, "earlyConfirmationCount = 8", "earlyConfirmationCount = 6"},
 	}},
 	{"epoch-issued-twice", confirmationTest, []edit{{controllerRecoveryFile, "confirmed.Epoch += RestoredEpochGap", "confirmed.Epoch++"}}},

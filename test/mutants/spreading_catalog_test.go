@@ -5,7 +5,6 @@ package mutants
 const (
 	severalGroupsTest = "internal/testing/sim.TestSeveralGroups"
 	ownerFile         = "replication/history/spreading_owner.go"
-	relocationFile    = "replication/history/relocation.go"
 	dataFile          = "replication/history/spreading_data.go"
 )
 
@@ -20,26 +19,7 @@ var _ = registerMutants([]mutant{
 	{"spread-deletes-beside-live-owner", severalGroupsTest, []edit{
 		{"node/gc/data_allocations.go", "case result.Answer.Deleted:", "case result != nil:"},
 	}},
-	{"spread-shares-unconfirmed-content", "internal/engine/staging.TestMembersOfAnOwnerDoNotConfirmSpreadContent", []edit{
-		{"engine/staging/confirmation.go", "w.hasLocations || needsVerification", "needsVerification"},
-	}},
-	{"relocation-releases-source-of-incomplete-copy", severalGroupsTest, []edit{
-		{"node/relocation/relocation.go", "holderCount == cluster.MemberCount", "holderCount >= cluster.WriteQuorum"},
-	}},
-	{"relocation-keeps-source", severalGroupsTest, []edit{{relocationFile, "\ta.releaseFragments(original, record)\n", ""}}},
-	{"relocation-ignores-outdated-source", "internal/replication/history.TestOutdatedRelocationPublishesNoCopy", []edit{
-		{relocationFile, "source.ID != change.Blob || ", ""},
-	}},
-	{"reader-does-not-follow-relocation", severalGroupsTest, []edit{
-		{"replication/coordinator/relocated_stripe.go", "first.endsIfAbsent = true", "first.endsIfAbsent = false"},
-	}},
-	{"late-fragment-of-relocated-blob-stays", "internal/replication/history.TestOutdatedRelocationPublishesNoCopy", []edit{
-		{"replication/history/blobs.go", "!found || !record.hasFragments()", "!found || record.referenceCount == 0"},
-	}},
-	{"undone-batch-loses-extra-fragments", simulatorTest, []edit{
-		{tailFile, "undone.Blobs = append(undone.Blobs, blob.ID)", "undone.Blobs = append(undone.Blobs, blob.ID)\n" +
-			"t.deleteKey(r.makeExtraKey(blob.ID))"},
-	}},
+	{"spread-shares-unconfirmed-content", severalGroupsTest, []edit{{"engine/staging/confirmation.go", "if w.hasLocations {", "if false {"}}},
 	{"spread-confirms-only-the-owner", severalGroupsTest, []edit{
 		{"engine/staging/remote_content.go", "ConfirmDurability(env, requests[index],", "ConfirmDurability(env, requests[0],"},
 	}},

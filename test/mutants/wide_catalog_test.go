@@ -9,10 +9,10 @@ var _ = registerMutants([]mutant{
 		{recoveryFile, "latestBallot.IsBelow(ballot) || (ballot == latestBallot &&", "latestBallot.Epoch == 0 || ("},
 	}},
 	{"two-witnesses-refute", "TestFastPathNeedsEightMembers", []edit{
-		{witnessesFile, "a.witnessCount <= fastPathSpareCount", "a.witnessCount < fastPathSpareCount"},
+		{witnessesFile, "a.witnessCount > fastPathSpareCount", "a.witnessCount >= fastPathSpareCount"},
 	}},
 	{"waits-beside-four-joining", "TestSixRepliesDecideIfAllOthersAreJoining", []edit{
-		{witnessesFile, "-joiningCount >= erasure", " >= erasure"},
+		{witnessesFile, "-joiningCount < erasure", " < erasure"},
 	}},
 	{"narrow-batch-counts-as-wide", "TestNarrowTailKeepsTheRulesOfItsRelease", []edit{{recoveryFile, "case !batch.IsWide:", "case false:"}}},
 	{"fast-path-behind-narrow", "TestFastPathDoesNotDecideAnUncertifiedNarrowParent", []edit{

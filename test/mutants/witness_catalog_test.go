@@ -6,21 +6,14 @@ const witnessesFile = "replication/coordinator/witnesses.go"
 
 var restartedMemberRefutes = []edit{{recoveryFile, "isWitness(&batch.Witnesses, v.slot, v.runID)", "true"}}
 
-var oldDisksUndoDecodableBatch = []edit{{witnessesFile, "holderCount < erasure.WideHolderCount && ", ""}}
-
 var _ = registerMutants([]mutant{
 	{"restarted-member-refutes", "TestDeletionOnSevenMembersSurvivesTwoOldDisks", restartedMemberRefutes},
 	{"restarted-member-refutes-in-simulator", "internal/testing/sim.TestTwoOldDisksRightAfterADecision", restartedMemberRefutes},
 	{"reader-trusts-restarted", "TestDeletionOnSevenMembersSurvivesTwoOldDisks", []edit{
 		{readRuleFile, "isWitness(&batch.Witnesses, slot, reply.RunID)", "true"},
 	}},
-	{"fast-path-tolerates-three-losses", "TestSixVotesWaitForAThirdHolderBesideTwoOldDisks", []edit{
+	{"fast-path-tolerates-three-losses", "TestFastPathWriteSurvivesOldDisks", []edit{
 		{witnessesFile, "> fastPathSpareCount+maxOldDiskCount", ">= fastPathSpareCount+maxOldDiskCount"},
-	}},
-	{"old-disks-undo-decodable-batch", "TestFastPathWriteSurvivesWhileThreeHoldersRemain", oldDisksUndoDecodableBatch},
-	{"old-disks-undo-decodable-batch-in-simulator", "internal/testing/sim.TestOldDisksRightAfterTheFastPath", oldDisksUndoDecodableBatch},
-	{"unproven-rollback-awaits-no-vote", "TestFastPathWriteSurvivesWhileThreeHoldersRemain", []edit{
-		{prepareFile, " || p.plan.assumesFewOldDisks", ""},
 	}},
 	{"counts-any-run", "TestMembersThatLostTheirPromiseDecideNothingForALowerBallot", []edit{
 		{sendFile, "t.witnesses.HasOther(slot, reply.RunID)", "false"},

@@ -23,7 +23,7 @@ func TestClients(t *testing.T) {
 	require.NoError(t, err)
 	t.Setenv("PATH", toolDirectory+string(os.PathListSeparator)+os.Getenv("PATH"))
 	cluster := clustertest.Start(t, clustertest.Options{Gateways: 1, Controllers: 1})
-	httpsEndpoint, certificateFile, _ := cluster.StartHTTPSGateway()
+	httpsEndpoint, certificateFile := cluster.StartHTTPSGateway()
 	// Clients sign and frame a body differently over HTTPS.
 	for scheme, endpoint := range map[string]string{"http": cluster.GetManifest().S3Endpoints[0], "https": httpsEndpoint} {
 		for name, test := range map[string]func(*fixture){

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/erasure"
 )
 
 func TestAcquireReturnsTheRequestedSizeAfterAnyRelease(t *testing.T) {
@@ -17,4 +19,9 @@ func TestAcquireReturnsTheRequestedSizeAfterAnyRelease(t *testing.T) {
 			require.Less(t, cap(buffer), size+capacityStep)
 		}
 	}
+}
+
+func TestPooledSizesCoverFullFragmentsButNotInlineOnes(t *testing.T) {
+	require.Less(t, erasure.GetFragmentSize(erasure.InlineLimit), minSize)
+	require.Greater(t, maxSize, erasure.MaxFragmentSize+1<<10)
 }

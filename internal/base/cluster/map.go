@@ -42,7 +42,7 @@ const (
 	NodeRemoved NodeState = "removed"
 )
 
-// IsRemoved reports whether the map shows that the node was removed. Every server's map has all removed nodes.
+// IsRemoved reports whether the map shows that the node was removed. Every map has all removed nodes.
 func (m *Map) IsRemoved(id NodeID) bool {
 	node := m.Nodes[id]
 	return node != nil && node.State == NodeRemoved
@@ -62,7 +62,7 @@ type Gateway struct {
 }
 
 // Map is one revision of the cluster map. A published Map is immutable. The
-// map of a node has only its own groups, their nodes, and the removed nodes. That of a client has the groups that it has used.
+// map of a node has only its own groups, their nodes, and the removed nodes.
 type Map struct {
 	// ClusterVersion never falls. Every node, gateway and controller supports it, so its formats may be written.
 	ClusterVersion codec.Version

@@ -130,10 +130,6 @@ func (c *Codec) consumeBytes(length uint64) []byte {
 }
 
 func (c *Codec) consumeVarint() uint64 {
-	if buffer := c.buffer; len(buffer) > 0 && buffer[0] < 0x80 {
-		c.buffer = buffer[1:]
-		return uint64(buffer[0])
-	}
 	value, length := binary.Uvarint(c.buffer)
 	if length <= 0 {
 		c.Fail("truncated or overlong integer")
@@ -181,9 +177,6 @@ func (c *Codec) Fixed64(field *uint64) {
 
 // Bool codes a boolean in one byte.
 func (c *Codec) Bool(field *bool) {
-	if !*field && c.codeZero() {
-		return
-	}
 	var value uint8
 	if *field {
 		value = 1
@@ -231,9 +224,6 @@ func Slice[T any](c *Codec, field *[]T, codeElement func(*T, *Codec)) {
 
 // LimitedSlice is Slice for a request whose elements are much larger in memory than encoded. It decodes at most maxCount.
 func LimitedSlice[T any](c *Codec, field *[]T, maxCount uint64, codeElement func(*T, *Codec)) {
-	if *field == nil && c.codeZero() {
-		return
-	}
 	count := uint64(len(*field))
 	Uint(c, &count)
 	if count > maxCount {
@@ -275,17 +265,4 @@ func Optional[T any](c *Codec, field **T, codeValue func(*T, *Codec)) {
 		*field = new(T)
 	}
 	codeValue(*field, c)
-}
-
-// codeZero is the fast path for a field that is zero, as most are. It returns false if the input has another value.
-func (c *Codec) codeZero() bool {
-	switch {
-	case !c.decoding:
-		c.buffer = append(c.buffer, 0)
-	case len(c.buffer) > 0 && c.buffer[0] == 0:
-		c.buffer = c.buffer[1:]
-	default:
-		return false
-	}
-	return true
 }

@@ -81,7 +81,7 @@ func TestDataShardsAreRangesOfTheStripe(t *testing.T) {
 	var joined []byte
 	for _, fragment := range fragments[:cluster.DataCount] {
 		require.Len(t, fragment, 683+trailerSize)
-		joined = append(joined, GetShard(fragment, len(data))...)
+		joined = append(joined, GetShard(fragment)...)
 	}
 	require.Equal(t, append(data, 0, 0), joined)
 }
@@ -123,7 +123,7 @@ func TestInconsistentFragmentsAreRefused(t *testing.T) {
 		"other data": func(f *Fragments) int { f[9] = Encode(testBlob, testStripe, make([]byte, size))[9]; return size },
 		"wrong shard with a valid checksum": func(f *Fragments) int {
 			f[9][0] ^= 1
-			writeTrailer(testBlob, testStripe, 9, f[9], 0, getStripeChecksum(f[9]))
+			writeTrailer(testBlob, testStripe, 9, f[9], getStripeChecksum(f[9]))
 			return size
 		},
 		"short fragment": func(f *Fragments) int { f[9] = f[9][:3]; return size },
@@ -157,7 +157,7 @@ func TestStripesCoverTheBlob(t *testing.T) {
 func TestFragmentFormatIsStable(t *testing.T) {
 	var shards string
 	for _, fragment := range Encode(testBlob, testStripe, []byte("ostraka format 1")) {
-		shards += hex.EncodeToString(GetShard(fragment, 16))
+		shards += hex.EncodeToString(GetShard(fragment))
 	}
 	require.Equal(t, "6f737472616b6120666f726d617420310000b9f61cfac22818d51f64bf26", shards)
 	require.Equal(t, "64bf260d57ac109a550bd87159c2260e0366c7", hex.EncodeToString(Encode(testBlob, testStripe, []byte("ostraka format 1"))[9]))
@@ -204,5 +204,20 @@ func BenchmarkRebuildFragment(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+func TestSliceDataReturnsARangeOnlyFromConsistentDataShards(t *testing.T) {
+	data := generateData(40)
+	fragments := Encode(testBlob, testStripe, data)
+	for end := 1; end <= len(data); end++ {
+		for start := range end {
+			require.Equal(t, data[start:end], bytes.Join(SliceData(&fragments, len(data), start, end), nil))
+		}
+	}
+	for _, replacement := range [][]byte{nil, fragments[1][1:], Encode(testBlob, testStripe, make([]byte, len(data)))[1]} {
+		fragments[1] = replacement
+		require.Nil(t, SliceData(&fragments, len(data), 0, len(data)))
+		require.NotNil(t, SliceData(&fragments, len(data), 2*GetShardSize(len(data)), len(data)))
 	}
 }

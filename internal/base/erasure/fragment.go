@@ -5,11 +5,8 @@
 // A fragment is self-contained:
 //
 //	shard             ceil(stripe size / 6) bytes
-//	piece checksums   8 bytes for each PieceSize of the shard, if the stripe exceeds InlineLimit
 //	stripe checksum   8 bytes: XXH3 of the stripe's data, equal in all 10 fragments
 //	fragment checksum 8 bytes: binds the fields above to (blob, stripe, slot)
-//
-// A fragment of release 0.1 has no piece checksums. Its length shows that, and one stripe may have both forms.
 package erasure
 
 import (
@@ -28,7 +25,7 @@ const (
 	// InlineLimit is the size of the largest file whose fragments travel with its batch.
 	InlineLimit = 256 << 10
 	// MaxFragmentSize is the size of each fragment of a full stripe.
-	MaxFragmentSize = ShardSize + ShardSize/PieceSize*checksumSize + trailerSize
+	MaxFragmentSize = ShardSize + trailerSize
 
 	checksumSize = 8
 	trailerSize  = 2 * checksumSize
@@ -50,9 +47,6 @@ func IsInlineSize(size int64) bool { return size <= min(InlineLimit, layoutStrip
 // GetStripeIndex returns the stripe that has the byte at offset of a blob.
 func GetStripeIndex(offset int64) uint32 { return uint32(offset / layoutStripeSize) }
 
-// GetStripeOffset returns the offset in its blob at which a stripe begins.
-func GetStripeOffset(stripe uint32) int64 { return int64(stripe) * layoutStripeSize }
-
 // CountStripes returns the number of stripes of a blob of blobSize bytes.
 func CountStripes(blobSize int64) uint32 {
 	return GetStripeIndex(blobSize + layoutStripeSize - 1)
@@ -70,18 +64,11 @@ func GetShardSize(stripeSize int) int {
 }
 
 // GetFragmentSize returns the size of each fragment of a stripe of stripeSize bytes.
-func GetFragmentSize(stripeSize int) int {
-	return GetShardSize(stripeSize) + countPieces(stripeSize)*checksumSize + trailerSize
-}
-
-// hasFragmentSize accepts a fragment with or without piece checksums.
-func hasFragmentSize(fragment []byte, stripeSize int) bool {
-	return len(fragment) == GetFragmentSize(stripeSize) || len(fragment) == GetShardSize(stripeSize)+trailerSize
-}
+func GetFragmentSize(stripeSize int) int { return GetShardSize(stripeSize) + trailerSize }
 
 // GetShard returns the shard of a verified fragment, without copying it.
-func GetShard(fragment []byte, stripeSize int) []byte {
-	shardSize := GetShardSize(stripeSize)
+func GetShard(fragment []byte) []byte {
+	shardSize := len(fragment) - trailerSize
 	return fragment[:shardSize:shardSize]
 }
 
@@ -95,10 +82,9 @@ func Verify(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fragment []
 }
 
 // writeTrailer completes a fragment whose shard is already written.
-func writeTrailer(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fragment []byte, stripeSize int, stripeChecksum uint64) {
+func writeTrailer(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fragment []byte, stripeChecksum uint64) {
 	trailer := fragment[len(fragment)-trailerSize:]
 	binary.LittleEndian.PutUint64(trailer, stripeChecksum)
-	writePieceChecksums(blob, stripe, slot, fragment, stripeSize)
 	binary.LittleEndian.PutUint64(trailer[checksumSize:], computeFragmentChecksum(blob, stripe, slot, fragment))
 }
 
@@ -110,10 +96,6 @@ func getStripeChecksum(fragment []byte) uint64 {
 func computeFragmentChecksum(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fragment []byte) uint64 {
 	var buffer [32]byte
 	input := binary.LittleEndian.AppendUint64(buffer[:0], xxh3.Hash(fragment[:len(fragment)-checksumSize]))
-	return hashWithAddress(input, blob, stripe, slot)
-}
-
-func hashWithAddress(input []byte, blob cluster.UniqueID, stripe uint32, slot cluster.Slot) uint64 {
 	input = binary.LittleEndian.AppendUint32(blob.AppendKey(input), stripe)
 	return xxh3.Hash(append(input, byte(slot)))
 }

@@ -90,7 +90,7 @@ func encodeFragments(encoder reedsolomon.Encoder, fragments [][]byte, buffer []b
 	stripeChecksum := xxh3.Hash(data)
 	for slot, shard := range shards[:len(fragments)] {
 		fragments[slot] = shard[:fragmentSize:fragmentSize]
-		writeTrailer(blob, stripe, cluster.Slot(slot), fragments[slot], len(data), stripeChecksum)
+		writeTrailer(blob, stripe, cluster.Slot(slot), fragments[slot], stripeChecksum)
 	}
 }
 
@@ -120,7 +120,7 @@ func decodeFragments(encoder reedsolomon.Encoder, output []byte, fragments [][]b
 	defer releaseShardTable(shards)
 	for slot, fragment := range fragments {
 		if fragment != nil {
-			shards[slot] = GetShard(fragment, size)
+			shards[slot] = GetShard(fragment)
 		} else if slot < cluster.DataCount {
 			// The encoder reconstructs into this capacity, unless the shard is padded and does not fit.
 			shards[slot] = getShardRange(data, slot)[:0]
@@ -136,6 +136,22 @@ func decodeFragments(encoder reedsolomon.Encoder, output []byte, fragments [][]b
 		return output, err
 	}
 	return extended, nil
+}
+
+// SliceData returns bytes [start, end) of a stripe of size bytes as parts of its data shards, without
+// a copy, or nil if those shards are not all present and consistent. The caller has verified each fragment.
+// Nothing is reconstructed, so the fragment checksums cover each byte, and the stripe checksum is not recomputed.
+func SliceData(fragments *Fragments, size, start, end int) [][]byte {
+	shardSize := GetShardSize(size)
+	first, parts := fragments[start/shardSize], make([][]byte, 0, cluster.DataCount)
+	for slot := start / shardSize; slot*shardSize < end; slot++ {
+		fragment, offset := fragments[slot], slot*shardSize
+		if len(fragment) != GetFragmentSize(size) || getStripeChecksum(fragment) != getStripeChecksum(first) {
+			return nil
+		}
+		parts = append(parts, fragment[max(start-offset, 0):min(end-offset, shardSize)])
+	}
+	return parts
 }
 
 // Rebuild fills each nil fragment with the bytes that Encode produced. The
@@ -178,7 +194,7 @@ func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fr
 	for index, fragment := range fragments {
 		switch {
 		case fragment != nil:
-			shards[index] = GetShard(fragment, size)
+			shards[index] = GetShard(fragment)
 		case index == int(slot):
 			shards[index], isRequired[index] = rebuilt[:0:shardSize], true
 		case index < cluster.DataCount:
@@ -191,7 +207,7 @@ func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fr
 	if err := checkDataShards(shards, size, stripeChecksum); err != nil {
 		return nil, err
 	}
-	writeTrailer(blob, stripe, slot, rebuilt, size, stripeChecksum)
+	writeTrailer(blob, stripe, slot, rebuilt, stripeChecksum)
 	return rebuilt, nil
 }
 
@@ -225,28 +241,17 @@ func checkFragments(fragments [][]byte, size int) (stripeChecksum uint64, err er
 		if fragment == nil {
 			continue
 		}
-		if !hasFragmentSize(fragment, size) {
-			return 0, fmt.Errorf("%w: slot %d has %d bytes, expected %d", ErrInconsistent, slot, len(fragment), GetFragmentSize(size))
+		if expected := GetFragmentSize(size); len(fragment) != expected {
+			return 0, fmt.Errorf("%w: slot %d has %d bytes, expected %d", ErrInconsistent, slot, len(fragment), expected)
 		}
+		if presentCount > 0 && getStripeChecksum(fragment) != stripeChecksum {
+			return 0, fmt.Errorf("%w: slot %d has a different stripe checksum", ErrInconsistent, slot)
+		}
+		stripeChecksum = getStripeChecksum(fragment)
 		presentCount++
 	}
 	if presentCount < cluster.DataCount {
 		return 0, fmt.Errorf("%w: %d present, %d required", ErrTooFewFragments, presentCount, cluster.DataCount)
-	}
-	return findStripeChecksum(fragments)
-}
-
-// findStripeChecksum returns the one that all of the whole or partial fragments have.
-func findStripeChecksum(fragments [][]byte) (stripeChecksum uint64, err error) {
-	isFound := false
-	for slot, fragment := range fragments {
-		if fragment == nil {
-			continue
-		}
-		if isFound && getStripeChecksum(fragment) != stripeChecksum {
-			return 0, fmt.Errorf("%w: slot %d has a different stripe checksum", ErrInconsistent, slot)
-		}
-		stripeChecksum, isFound = getStripeChecksum(fragment), true
 	}
 	return stripeChecksum, nil
 }

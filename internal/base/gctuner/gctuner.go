@@ -19,9 +19,6 @@ const (
 	defaultPercent = 100
 	// targetInterval is the time between collections that the headroom should cover.
 	targetInterval = time.Second
-	// Up to cheapHeadroom, it covers relaxedInterval. Beyond that, page faults cost more than the collections that they save.
-	relaxedInterval = 4 * time.Second
-	cheapHeadroom   = 32 << 20
 	// minHeapSize is the heap goal below which the runtime does not go at defaultPercent. It scales with the percentage.
 	minHeapSize = 4 << 20
 	// minIdleTimeout is the least time without a collection after which the headroom is reconsidered.
@@ -100,9 +97,8 @@ func (t *tuner) adjustPercent() (bytesPerSecond float64) {
 	return bytesPerSecond
 }
 
-// computePercent returns the GOGC at which an allocation rate of bytesPerSecond causes collections at least targetInterval apart.
+// computePercent returns the GOGC at which an allocation rate of bytesPerSecond causes a collection each targetInterval.
 func computePercent(liveBytes uint64, bytesPerSecond float64, maxHeadroom uint64) int {
-	relaxedHeadroom := min(bytesPerSecond*relaxedInterval.Seconds(), cheapHeadroom)
-	headroom := min(max(bytesPerSecond*targetInterval.Seconds(), relaxedHeadroom), float64(maxHeadroom))
+	headroom := min(bytesPerSecond*targetInterval.Seconds(), float64(maxHeadroom))
 	return max(defaultPercent, int(100*headroom/float64(max(liveBytes, minHeapSize))))
 }

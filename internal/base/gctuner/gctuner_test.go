@@ -14,9 +14,7 @@ func TestComputePercent(t *testing.T) {
 		expected       int
 	}{
 		"idle process":                       {10 * mebibyte, 1000, 100},
-		"small headroom covers four seconds": {10 * mebibyte, 5 * mebibyte, 200},
-		"longer interval is bounded":         {10 * mebibyte, 20 * mebibyte, 320},
-		"large headroom covers one second":   {10 * mebibyte, 50 * mebibyte, 500},
+		"headroom covers one second":         {10 * mebibyte, 50 * mebibyte, 500},
 		"headroom is bounded":                {16 * mebibyte, 4000 * mebibyte, 1600},
 		"large heap is not multiplied":       {1000 * mebibyte, 4000 * mebibyte, 100},
 		"runtime's minimum heap also scales": {mebibyte, 4000 * mebibyte, 6400},

@@ -98,10 +98,6 @@ type Store interface {
 	AfterSync(position Position, done func())
 	// ReadFragment returns the fragment at key, which the caller then owns and verifies.
 	ReadFragment(key []byte) ([]byte, error)
-	// ReadFragmentSpans is ReadFragment for the concatenation of spans.
-	ReadFragmentSpans(key []byte, spans Spans) ([]byte, error)
-	// IsOnBulkDevice takes the value of a fragment's key, or nil, and reports whether the fragment is on a separate hard disk.
-	IsOnBulkDevice(value []byte) bool
 	// NewSnapshot returns a view of the present keys.
 	NewSnapshot() Snapshot
 	// GetSpaceLevel is cheap enough to call for each request.

@@ -9,8 +9,7 @@ import (
 
 const recordKeyLength = 32
 
-// NewRecordCipher returns the cipher of the access keys that the controllers store in etcd, in backups and on the nodes.
-// It draws its own nonces.
+// NewRecordCipher returns the cipher of the records that the controllers store on the nodes. It draws its own nonces.
 func (a *Authority) NewRecordCipher() (cipher.AEAD, error) {
 	key, err := hkdf.Key(sha256.New, a.privateKey.Seed(), nil, "ostraka sealed records", recordKeyLength)
 	if err != nil {

@@ -32,28 +32,9 @@ func (c *Client) HasCachedAllocation(name string) bool {
 	return isExpired || c.allocations.getCached(name) != nil
 }
 
-// FindCachedName scans the cache, and returns "" if that lacks the allocation.
-func (c *Client) FindCachedName(id cluster.AllocationID) string {
-	for _, cached := range c.allocations.values.Range {
-		if allocation := cached.(*Allocation); allocation.ID == id {
-			return allocation.Name
-		}
-	}
-	return ""
-}
-
 // ReloadAllocation is ResolveAllocation that asks the controllers. If they are unavailable, the cached entry remains.
 func (c *Client) ReloadAllocation(ctx context.Context, name string) (Allocation, error) {
 	return dereference(c.allocations.fetch(ctx, name))
-}
-
-// CheckAllocation returns ErrNotFound unless the controllers have expected under its name. It uses no cache.
-func (c *Client) CheckAllocation(ctx context.Context, expected Allocation) error {
-	stored, err := call(ctx, c.transport, ResolveEndpoint, &expected.Name)
-	if err == nil && stored.ID != expected.ID {
-		return NewError(ErrNotFound, "allocation %q has ID %s, expected %s", expected.Name, stored.ID, expected.ID)
-	}
-	return err
 }
 
 // InvalidateAllocation makes the next ResolveAllocation of name ask the
@@ -74,12 +55,11 @@ func (c *Client) fetchAllocation(ctx context.Context, name string) (*Allocation,
 	return allocation, nil
 }
 
-// LoadGroupOf refreshes the map if that lacks the group, or is older than the allocation.
+// LoadGroupOf refreshes the map if that is older than the allocation.
 func (c *Client) LoadGroupOf(ctx context.Context, allocation cluster.AllocationID) error {
 	if c.hasGroupOf(allocation) {
 		return nil
 	}
-	c.subscriber.addGroup(allocation.Group)
 	return c.Refresh(ctx)
 }
 

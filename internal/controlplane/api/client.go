@@ -40,8 +40,6 @@ type Client struct {
 	workers  sync.WaitGroup
 
 	view atomic.Pointer[mapView]
-	// subscriber is nil in a node or a gateway.
-	subscriber *subscriber
 	// isLowOnSpace and isDiskHung are false except in a node.
 	isLowOnSpace, isDiskHung atomic.Bool
 	spaceReport              atomic.Pointer[SpaceReport]
@@ -88,19 +86,18 @@ func newClient(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Connect returns a client for an access key, whose map has only the groups that it has used. It
+// Connect returns a client for an access key, once it has the cluster map. It
 // returns ErrPermission for an unknown or revoked key. ctx bounds only this call.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	c, err := newClient(config)
 	if err != nil {
 		return nil, err
 	}
-	c.subscriber = newSubscriber()
 	if err := c.Refresh(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
-	c.startWatching(c.watchSubscription)
+	c.startWatching(func() error { return c.pollMap(c.lifetime, WatchMapEndpoint) })
 	return c, nil
 }
 

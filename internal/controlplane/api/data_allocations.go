@@ -14,10 +14,17 @@ import (
 const dataNamePrefix = "data@"
 
 // PlanLocationsEndpoint lists the data allocations of an owner, and adds those that it needs.
-var PlanLocationsEndpoint = Endpoint[history.PlanRequest, history.Plan]{Path: "/v1/allocations/locations", IsWrite: true}
+var PlanLocationsEndpoint = Endpoint[LocationRequest, []history.Location]{Path: "/v1/allocations/locations", IsWrite: true}
 
-// PlanLocations is for a node of the owner's group. Unless the placement may spread, it changes nothing, and each weight is 0.
-func (c *Client) PlanLocations(ctx context.Context, request history.PlanRequest) (history.Plan, error) {
+// LocationRequest comes from a node of the owner's group.
+type LocationRequest struct {
+	Owner cluster.AllocationID `json:"owner"`
+	// Unless Placement may spread, the request changes nothing, and each weight of the reply is 0.
+	Placement history.Placement `json:"placement"`
+}
+
+// PlanLocations returns all data allocations that the catalog has for the owner.
+func (c *Client) PlanLocations(ctx context.Context, request LocationRequest) ([]history.Location, error) {
 	return dereference(call(ctx, c.transport, PlanLocationsEndpoint, &request))
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // FindingKind names a class of findings. It is a metric label and a JSON value, so a released kind never changes.
-// Each kind is a constant beside the code that reports it, and has a row in the table of findings in docs/status.md.
+// Each kind is a constant beside the code that reports it, and has a row in the table of findings in docs/operations.md.
 type FindingKind string
 
 // FindingStoreFilesMissing is reported by nodes and by controllers.

@@ -31,27 +31,17 @@ func (c *Client) RevokeKey(ctx context.Context, keyID string) error {
 }
 
 // ScanKeys iterates over all keys that are not revoked, with their secrets if the caller is a gateway. It ends after an error.
-func (c *Client) ScanKeys(ctx context.Context) iter.Seq2[Key, error] { return c.ScanNamedKeys(ctx, "") }
-
-// ScanNamedKeys is ScanKeys for KeyQuery.Name.
-func (c *Client) ScanNamedKeys(ctx context.Context, name string) iter.Seq2[Key, error] {
+func (c *Client) ScanKeys(ctx context.Context) iter.Seq2[Key, error] {
 	return scanPages("", func(after string) (*Page[Key], error) {
-		return call(ctx, c.transport, ListKeysEndpoint, &KeyQuery{Name: name, After: after, Limit: prefetchPageSize})
+		return call(ctx, c.transport, ListKeysEndpoint, &KeyQuery{After: after, Limit: prefetchPageSize})
 	})
 }
 
-// GetKey returns an effective key from the cache, or else from the controllers, with its
-// secret if the caller is a gateway. An unknown, revoked or expired key is ErrNotFound.
+// GetKey returns a key from the cache, or else from the controllers, with its
+// secret if the caller is a gateway. An unknown or revoked key is ErrNotFound.
 // A key without admin rights may get only itself.
 func (c *Client) GetKey(ctx context.Context, keyID string) (*Key, error) {
-	key, err := c.keys.get(ctx, keyID)
-	if err == nil && hasPassed(key.StaleAt) && !key.IsExpired() {
-		key, err = c.keys.fetch(ctx, keyID)
-	}
-	if err == nil && key.IsExpired() {
-		return nil, &ExpiredKeyError{key}
-	}
-	return key, err
+	return c.keys.get(ctx, keyID)
 }
 
 func (c *Client) fetchKey(ctx context.Context, keyID string) (*Key, error) {
@@ -111,24 +101,24 @@ func (c *Client) AuthorizePeer(ctx context.Context, peer security.Peer, allocati
 
 // AuthorizeKey is AuthorizePeer for a key that the caller has authenticated by its signature.
 // It checks the key's current version, because the request may have outlasted a revocation.
-func (c *Client) AuthorizeKey(ctx context.Context, key *Key, permission Permission) error {
-	if current := c.keys.getCached(key.ID); current != nil && permission.IsHeldBy(current) {
+func (c *Client) AuthorizeKey(ctx context.Context, key *Key, allocation cluster.AllocationID, access Access) error {
+	if current := c.keys.getCached(key.ID); current != nil && current.Allows(allocation, access) {
 		return nil
 	}
-	return c.authorize(ctx, key.ID, permission.Allocation, permission.Access, permission.IsHeldBy)
+	return c.authorize(ctx, key.ID, allocation, access, func(current *Key) bool { return current.Allows(allocation, access) })
 }
 
 // HasLastKnownGrant reports whether the last known version of the key has this access, even if the cache has dropped it. It never blocks.
 // The key may be revoked, so true only lets a request prepare a step that AuthorizeKey precedes.
-func (c *Client) HasLastKnownGrant(keyID string, permission Permission) bool {
+func (c *Client) HasLastKnownGrant(keyID string, allocation cluster.AllocationID, access Access) bool {
 	key := c.keys.getLastKnown(keyID)
-	return key != nil && permission.IsHeldBy(key)
+	return key != nil && key.Allows(allocation, access)
 }
 
 // ResolveGrantedAllocation is ResolveAllocation and AuthorizeKey for a key without admin rights. It looks up only a name that
 // the key has a grant for, so neither ErrPermission nor its delay tells whether another allocation exists.
-func (c *Client) ResolveGrantedAllocation(ctx context.Context, key *Key, name string, scope Scope, access Access) (Allocation, error) {
-	if cached := c.allocations.getCached(name); cached != nil && (Permission{cached.ID, access, scope}).IsHeldBy(key) {
+func (c *Client) ResolveGrantedAllocation(ctx context.Context, key *Key, name string, access Access) (Allocation, error) {
+	if cached := c.allocations.getCached(name); cached != nil && key.Allows(cached.ID, access) {
 		return *cached, nil
 	}
 	if !HasGrantOnName(key, name) {
@@ -144,16 +134,12 @@ func (c *Client) ResolveGrantedAllocation(ctx context.Context, key *Key, name st
 	if err != nil {
 		return Allocation{}, err
 	}
-	return allocation, c.AuthorizeKey(ctx, key, Permission{allocation.ID, access, scope})
+	return allocation, c.AuthorizeKey(ctx, key, allocation.ID, access)
 }
 
 func (c *Client) authorize(
 	ctx context.Context, keyID string, allocation cluster.AllocationID, access Access, isAllowed func(*Key) bool,
 ) error {
-	// An expiry needs no controller.
-	if cached := c.keys.getCached(keyID); cached != nil && cached.IsExpired() {
-		return NewError(ErrPermission, "%v", &ExpiredKeyError{cached})
-	}
 	key, err := c.keys.fetch(ctx, keyID)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err

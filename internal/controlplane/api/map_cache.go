@@ -37,14 +37,8 @@ func (c *Client) WatchMap() (*cluster.Map, <-chan struct{}) {
 	return view.clusterMap, view.replaced
 }
 
-// GetGroup implements wire.Directory. It takes no lock for a known group, and loads one that it has never used in the background.
-func (c *Client) GetGroup(id cluster.GroupID) *cluster.Group {
-	group := c.GetMap().Groups[id]
-	if group == nil && c.subscriber.addGroup(id) {
-		c.RequestRefresh()
-	}
-	return group
-}
+// GetGroup implements wire.Directory without locking.
+func (c *Client) GetGroup(id cluster.GroupID) *cluster.Group { return c.GetMap().Groups[id] }
 
 // GetRunID implements wire.Directory without locking.
 func (c *Client) GetRunID(id cluster.NodeID) cluster.RunID { return c.GetMap().GetRunID(id) }
@@ -53,13 +47,7 @@ func (c *Client) GetRunID(id cluster.NodeID) cluster.RunID { return c.GetMap().G
 func (c *Client) RequestRefresh() { wait.SendSignal(c.refreshRequests) }
 
 // Refresh returns once the map includes every change that was committed before the call.
-func (c *Client) Refresh(ctx context.Context) error {
-	for {
-		if isCovered, err := c.pollMap(ctx, GetMapEndpoint); isCovered || err != nil {
-			return err
-		}
-	}
-}
+func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetMapEndpoint) }
 
 func (c *Client) newMapRequest() *MapRequest {
 	request := &MapRequest{Incarnation: c.incarnation, GatewayReport: c.gatewayReport.Load()}
@@ -68,7 +56,6 @@ func (c *Client) newMapRequest() *MapRequest {
 	defer c.deltaMutex.Unlock()
 	request.Latencies = c.latencies.GetRates()
 	request.SetPosition(c.historyPosition)
-	c.subscriber.completeRequest(request)
 	return request
 }
 
@@ -78,16 +65,12 @@ func (c *Client) getPosition() HistoryPosition {
 	return c.historyPosition
 }
 
-// pollMap reports whether the map now has all that the answer had. A concurrent poll for other groups can prevent that.
-func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) (isCovered bool, err error) {
-	request := c.newMapRequest()
-	delta, err := call(ctx, c.transport, endpoint, request)
-	if err != nil {
-		return false, err
+func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) error {
+	delta, err := call(ctx, c.transport, endpoint, c.newMapRequest())
+	if err == nil {
+		c.applyDelta(delta)
 	}
-	c.transport.reconnectPeriod.Store(int64(delta.ReconnectPeriod))
-	delta.groupCount = request.groupCount
-	return c.applyDelta(delta), nil
+	return err
 }
 
 // startWatching repeats poll, and serves RequestRefresh, until Close.
@@ -153,32 +136,28 @@ func (c *Client) runPolls(poll func() error, polled chan struct{}) {
 }
 
 // applyDelta ignores a delta that a concurrent poll has overtaken. Any other
-// covers at least the revisions that are missing, because the revision only rises. It reports whether the map then has all of delta.
-func (c *Client) applyDelta(delta *MapDelta) (isCovered bool) {
+// covers at least the revisions that are missing, because the revision only rises.
+func (c *Client) applyDelta(delta *MapDelta) {
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
 	own := c.historyPosition
-	order := cmp.Or(cmp.Compare(delta.ChangeSerial, own.ChangeSerial), cmp.Compare(delta.Revision, own.Revision))
-	if delta.Replaces != nil && *delta.Replaces == own {
-		order = 1
-	}
-	loadedCount, _ := c.subscriber.getProgress()
-	// A delta for fewer groups than the map has would advance the position past the changes of the others.
-	if order < 0 || delta.groupCount < loadedCount || (order == 0 && delta.groupCount == loadedCount) {
-		return order <= 0 && delta.groupCount <= loadedCount
+	isLater := cmp.Or(cmp.Compare(delta.ChangeSerial, own.ChangeSerial), cmp.Compare(delta.Revision, own.Revision)) > 0
+	isReplacement := delta.Replaces != nil && *delta.Replaces == own
+	if !isLater && !isReplacement {
+		return
 	}
 	if delta.ClearCaches {
 		// A key has no fallback, because it may be revoked.
 		c.keys.clear()
+		c.mustClearAllocations = true
 	}
-	c.mustClearAllocations = c.mustClearAllocations || delta.ClearCaches || delta.ExpiresNames
 	// Recovering controllers cannot resolve every name yet. The cached ones stay usable, since members report a deleted ID.
 	if c.mustClearAllocations && !delta.IsRecovering {
 		c.allocations.expireAll()
 		c.mustClearAllocations = false
 	}
 	c.allocations.invalidate(delta.DeletedAllocations...)
-	c.invalidateKeys(delta.ChangedKeys)
+	c.keys.invalidate(delta.ChangedKeys...)
 	if c.observeDelta != nil {
 		c.observeDelta(delta)
 	}
@@ -189,8 +168,6 @@ func (c *Client) applyDelta(delta *MapDelta) (isCovered bool) {
 	c.historyPosition = delta.GetPosition()
 	encoded, _ := json.Marshal(c.historyPosition) // It has only integers.
 	c.transport.position.Store(new(string(encoded)))
-	c.subscriber.setLoadedCount(delta.groupCount)
-	return true
 }
 
 func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {

@@ -27,16 +27,3 @@ func TestClientKeepsItsNamesAndLaterGroupsUntilARecoveryEnds(t *testing.T) {
 	_, err := c.ResolveAllocation(t.Context(), "film")
 	require.NoError(t, err, "a later outage of the controllers does not affect a known name")
 }
-
-// The long poll began before the client used group 1, and so omits its changes.
-func TestDeltaForFewerGroupsDoesNotAdvanceThePosition(t *testing.T) {
-	c := &Client{transport: &transport{}, allocations: newCache[Allocation](t.Context(), nil), keys: newCache[Key](t.Context(), nil)}
-	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
-	c.subscriber = newSubscriber()
-	require.Nil(t, c.GetGroup(1))
-	require.True(t, c.applyDelta(&MapDelta{Revision: 1, groupCount: 1, Groups: []*cluster.Group{{ID: 1}}}))
-	require.False(t, c.applyDelta(&MapDelta{Revision: 2}))
-	request := c.newMapRequest()
-	require.EqualValues(t, 1, request.Revision)
-	require.Equal(t, []cluster.GroupID{1}, request.Subscription.Groups)
-}

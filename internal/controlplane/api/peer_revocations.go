@@ -45,14 +45,7 @@ func (r *peerRevocations) getCount(keyID string) uint64 {
 	return count
 }
 
-func (r *peerRevocations) isOutdated(key *Key) bool {
-	for id, reductionCount := range key.Dependencies {
-		if r.getCount(id) > reductionCount {
-			return true
-		}
-	}
-	return r.getCount(key.ID) > key.ReductionCount
-}
+func (r *peerRevocations) isOutdated(key *Key) bool { return r.getCount(key.ID) > key.ReductionCount }
 
 // DescribeRevocations answers from the node's recovery record.
 func (n *NodeClient) DescribeRevocations(request *wire.FetchRevocations) *wire.FetchRevocationsReply {

@@ -85,10 +85,6 @@ type RecordSubmission struct {
 type CatalogEntry struct {
 	Allocation
 	IsDeleted bool `json:"deleted,omitempty"`
-	// OverruledSerials has the other claimants of Name at its adoption, and their own OverruledSerials. It is immutable.
-	OverruledSerials []uint64 `json:"overruled_serials,omitempty"`
-	// AdoptionCount orders the names that the allocation has had.
-	AdoptionCount uint64 `json:"adoption_count,omitempty"`
 }
 
 // GetFingerprint returns the entry's part of a catalog digest.

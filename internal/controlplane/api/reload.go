@@ -56,16 +56,6 @@ func (c *cache[Value]) invalidateIf(isOutdated func(*Value) bool) {
 	}
 }
 
-// invalidateLookups keeps the results of the running lookups and of a running prefetch out of the cache.
-func (c *cache[Value]) invalidateLookups() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, queue := range c.queues {
-		queue.isInvalidated = true
-	}
-	c.prefetch.recordClear()
-}
-
 // restoreCleared caches the values again that only clear has dropped, and returns their names.
 func (c *cache[Value]) restoreCleared(isOutdated func(*Value) bool) (names []string) {
 	c.mutex.Lock()

@@ -35,9 +35,6 @@ type RepairReport struct {
 	RepairBacklog
 	// ItemsPerSecond covers the last 2 to 4 seconds.
 	ItemsPerSecond float64 `json:"items_per_second"`
-	// MissingBytes estimates the size of the MissingFragments, and BytesPerSecond is the rate of their rebuild.
-	MissingBytes   int64   `json:"missing_bytes"`
-	BytesPerSecond float64 `json:"bytes_per_second"`
 	// ThrottleShare is the part of one core that repair may use, or 0 if it runs at full speed.
 	ThrottleShare float64 `json:"throttle_share"`
 }

@@ -23,8 +23,6 @@ type ReportRequest struct {
 	IncludesTails bool `json:"includes_tails,omitempty"`
 	// SyncsRecords makes the node write its RecoveryRecord before the sync of the report.
 	SyncsRecords bool `json:"syncs_records,omitempty"`
-	// CatalogGroup, unless it is 0, makes the node copy that group's catalog before the sync, or else set NodeReport.LacksCatalog.
-	CatalogGroup cluster.GroupID `json:"catalog_group,omitempty"`
 	// UsageGroups asks for NodeReport.Usage of these groups, and for nothing else.
 	UsageGroups []cluster.GroupID `json:"usage_groups,omitempty"`
 	// LostBlobs asks for the UnrebuildableFiles and Losses that these blobs cause in their owners, and for nothing else.
@@ -90,7 +88,6 @@ const KindEarlierVersion = "earlier version"
 
 // NodeReport is a node's answer to a status request.
 type NodeReport struct {
-	LacksCatalog bool `json:"lacks_catalog,omitempty"`
 	// Groups has an entry for each group of which the node is a member or the incoming node. A group without one is not healthy.
 	Groups             []GroupReport       `json:"groups"`
 	Repair             RepairReport        `json:"repair,omitzero"`
@@ -147,8 +144,6 @@ const (
 // Status is the state of the cluster, from reports that nodes gathered after it was requested.
 type Status struct {
 	Health Health `json:"health"`
-	// Outage is nil unless many nodes are lost.
-	Outage *Outage `json:"outage,omitempty"`
 	// NodesUp counts the nodes that reported in time.
 	NodesUp     int `json:"nodes_up"`
 	NodesTotal  int `json:"nodes_total"`

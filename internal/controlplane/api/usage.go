@@ -20,15 +20,6 @@ type SpaceReport struct {
 	Slots map[cluster.GroupID]SlotReport `json:"slots,omitempty"`
 }
 
-// SpaceReportInterval separates a node's measurements. It also separates its heartbeats while it fills quickly.
-const SpaceReportInterval = 500 * time.Millisecond
-
-// HasGrownFrom reports whether the node fills so quickly that plans need its next report early. r may be nil.
-func (r *SpaceReport) HasGrownFrom(previous *SpaceReport) bool {
-	const growthDivisor = 1000
-	return r != nil && previous.UsableBytes > 0 && r.UsedBytes-previous.UsedBytes > r.UsableBytes/growthDivisor
-}
-
 // SlotReport sums a node's replicas of one group.
 type SlotReport struct {
 	// ByteCount estimates their size on a member that has every fragment.

@@ -18,8 +18,6 @@ type Endpoint[Request, Reply any] struct {
 	IsWrite bool
 	// Wait is how long a controller may hold the request before it answers.
 	Wait time.Duration
-	// IsBackground calls are made by every client and awaited by none, so each failed attempt waits within the ReconnectPeriod.
-	IsBackground bool
 }
 
 // The calls of version 1 of the API.
@@ -31,7 +29,7 @@ var (
 	SubmitReportEndpoint       = Endpoint[ReportSubmission, Empty]{Path: "/v1/nodes/report"}
 	RegisterGatewayEndpoint    = Endpoint[GatewayRegistration, Empty]{Path: "/v1/gateways/register", IsWrite: true}
 	GetMapEndpoint             = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/get"}
-	WatchMapEndpoint           = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/watch", Wait: 30 * time.Second, IsBackground: true}
+	WatchMapEndpoint           = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/watch", Wait: 30 * time.Second}
 	HeartbeatEndpoint          = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/heartbeat", Wait: 3 * time.Second}
 	CreateAllocationEndpoint   = Endpoint[AllocationCreation, Allocation]{Path: "/v1/allocations/create", IsWrite: true}
 	ResolveEndpoint            = Endpoint[string, Allocation]{Path: "/v1/allocations/resolve"}
@@ -128,13 +126,8 @@ type MapRequest struct {
 	// Branch and ChangeSerial are those of the delta that gave Revision.
 	Branch       uint64 `json:"branch,omitempty"`
 	ChangeSerial uint64 `json:"change_serial,omitempty"`
-	// NeedsFullMap is set by a process whose map is absent or partial. It also clears the caches, unless HasCaches is set.
+	// NeedsFullMap is set by a node that has a stored position, and no map yet.
 	NeedsFullMap bool `json:"needs_full_map,omitempty"`
-	HasCaches    bool `json:"has_caches,omitempty"`
-	// Subscription is nil for a node, and for a process that follows the whole map.
-	Subscription *Subscription `json:"subscription,omitempty"`
-	// groupCount is the number of groups that the subscriber had.
-	groupCount int
 	// Incarnation is set by a node that has registered. ReportRound, the last round received, is set in its heartbeat.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	ReportRound uint64 `json:"report_round,omitempty"`
@@ -186,12 +179,6 @@ type MapDelta struct {
 	ClearCaches        bool     `json:"clear_caches,omitempty"`
 	DeletedAllocations []string `json:"deleted_allocations,omitempty"`
 	ChangedKeys        []string `json:"changed_keys,omitempty"`
-	// ExpiresNames replaces DeletedAllocations if the controller has started since a deletion that the client has not seen.
-	ExpiresNames bool `json:"expires_names,omitempty"`
-	// ReconnectPeriod is the time over which the controller's clients must spread their long polls after a failure.
-	ReconnectPeriod time.Duration `json:"reconnect_period,omitempty"`
-	// groupCount is that of the request.
-	groupCount int
 	// ReportRequests is in order of round.
 	ReportRequests []*ReportRequest `json:"report_requests,omitempty"`
 }
@@ -208,7 +195,7 @@ func (d *MapDelta) HasMapChanges() bool {
 
 // IsEmpty reports whether the delta only advances the revision.
 func (d *MapDelta) IsEmpty() bool {
-	return !d.HasMapChanges() && !d.ClearCaches && !d.ExpiresNames && len(d.DeletedAllocations)+len(d.ChangedKeys)+len(d.ReportRequests) == 0
+	return !d.HasMapChanges() && !d.ClearCaches && len(d.DeletedAllocations)+len(d.ChangedKeys)+len(d.ReportRequests) == 0
 }
 
 // AllocationCreation adds a name to the catalog.
@@ -228,16 +215,11 @@ type KeyCreation struct {
 // GrantVersions maps the name of an allocation to the Grant.OldestVersion of a new grant on it.
 type GrantVersions = map[string]uint64
 
-// GrantUpdate changes one key or role. It keeps the grants on other targets.
+// GrantUpdate changes the grants of one key on the named allocations.
 type GrantUpdate struct {
 	KeyID    string            `json:"access_key"`
 	Grants   map[string]Access `json:"grants"`
 	Versions GrantVersions     `json:"versions,omitempty"`
 	// History, unless it is nil, sets Key.History.
 	History *bool `json:"history,omitempty"`
-	// ExpiresAt, unless it is nil, sets Key.ExpiresAt.
-	ExpiresAt *time.Time `json:"expires_at,omitempty"`
-	// AddedRoles and RemovedRoles have names or IDs.
-	AddedRoles   []string `json:"added_roles,omitempty"`
-	RemovedRoles []string `json:"removed_roles,omitempty"`
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
-	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -25,33 +24,29 @@ type Backup struct {
 	FormatVersion int       `json:"format_version"`
 	ClusterID     string    `json:"cluster_id"`
 	CreatedAt     time.Time `json:"created_at"`
-	// Records has every key of etcd at Revision, in its stored form.
+	// Records has every key of etcd at Revision.
 	Revision int64                      `json:"revision"`
 	Records  map[string]json.RawMessage `json:"records"`
 
 	// checksum identifies the file that the backup was read from.
-	checksum     string
-	recordCipher cipher.AEAD
+	checksum string
 }
 
-// ReadBackup returns all records of the database. Every secret in it is encrypted, even if the database still has its plain text.
+// ReadBackup returns all records of the database.
 func (m *Member) ReadBackup(ctx context.Context) (*Backup, error) {
 	response, err := m.client.Get(ctx, "", clientv3.WithPrefix())
 	if err != nil {
 		return nil, api.NewError(api.ErrUnavailable, "read from etcd: %v", err)
 	}
-	result := &Backup{
-		FormatVersion: state.FormatVersion, Revision: response.Header.Revision, Records: map[string]json.RawMessage{},
-		recordCipher: m.recordCipher,
-	}
+	result := &Backup{FormatVersion: state.FormatVersion, Revision: response.Header.Revision, Records: map[string]json.RawMessage{}}
 	for _, record := range response.Kvs {
-		result.Records[string(record.Key)] = sealSecret(m.recordCipher, string(record.Key), record.Value)
+		result.Records[string(record.Key)] = record.Value
 	}
 	return result, nil
 }
 
 // LoadBackup returns a backup only if all its records decode.
-func LoadBackup(path, clusterID string, recordCipher cipher.AEAD) (*Backup, error) {
+func LoadBackup(path, clusterID string) (*Backup, error) {
 	compressed, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -68,7 +63,7 @@ func LoadBackup(path, clusterID string, recordCipher cipher.AEAD) (*Backup, erro
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	checksum := sha256.Sum256(content)
-	loaded := &Backup{checksum: hex.EncodeToString(checksum[:]), recordCipher: recordCipher}
+	loaded := &Backup{checksum: hex.EncodeToString(checksum[:])}
 	if json.Unmarshal(content, loaded) != nil || loaded.Records[state.HeaderKey] == nil {
 		return nil, fmt.Errorf("%s is not a file of `ostraka cluster backup`", path)
 	}
@@ -86,7 +81,7 @@ func LoadBackup(path, clusterID string, recordCipher cipher.AEAD) (*Backup, erro
 func (b *Backup) DecodeState() (*state.State, error) {
 	decoded := state.NewState()
 	for key, value := range b.Records {
-		if err := applyStoredRecord(decoded, b.recordCipher, key, value, b.Revision); err != nil {
+		if err := decoded.ApplyRecord(key, value, b.Revision); err != nil {
 			return nil, fmt.Errorf("decode record %q: %w", key, err)
 		}
 	}

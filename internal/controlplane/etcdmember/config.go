@@ -2,12 +2,10 @@ package etcdmember
 
 import (
 	"cmp"
-	"crypto/cipher"
 	"errors"
 	"fmt"
 	"log/slog"
 
-	"github.com/picoleta/ostraka/internal/audit"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
@@ -31,14 +29,10 @@ type Config struct {
 	IsSoleSurvivor bool
 	// RestoreFrom, if set, is the backup from which controllers with empty data directories start.
 	RestoreFrom string
-	// RecordCipher encrypts the secrets of access keys in etcd and in backups. It is that of the cluster's security.Authority.
-	RecordCipher cipher.AEAD
 	// DatabaseQuota is the size in bytes at which the database refuses changes. The default is DefaultDatabaseQuota.
 	DatabaseQuota int64
 	// DashboardCertificate, if set, is checked for the status.
 	DashboardCertificate *security.HTTPSCertificate
-	// AuditLog, if set, records the admin actions and the refusals.
-	AuditLog *audit.Log
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 

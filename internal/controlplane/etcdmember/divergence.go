@@ -1,13 +1,11 @@
 package etcdmember
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
@@ -18,9 +16,6 @@ import (
 // A majority that starts on old disks issues Raft's terms and indexes again. Raft would take the log of a controller that was absent
 // meanwhile for a part of the new one, and then diverge or panic. So two controllers compare their histories before they
 // exchange a message of Raft, and again with each position. One that conflicts with a majority rejoins it.
-
-// firstCatchUpTimeout covers the transfer of a snapshot. A member that needs longer only rejoins without need.
-const firstCatchUpTimeout = 15 * time.Second
 
 var errDiverged = errors.New("the other controllers have gone on without changes that this one has applied")
 
@@ -96,22 +91,6 @@ func (p *PeerPort) checkDivergence(ctx context.Context, own Positions, answers m
 		return errDiverged
 	}
 	return nil
-}
-
-// checkFirstCatchUp returns errDiverged for a member that has followed a leader since its start without completing a read.
-// Its log then has committed entries that the stored positions do not show, and that the others have issued again. Raft keeps those.
-func (p *PeerPort) checkFirstCatchUp(own Positions, answers map[string]Positions) error {
-	voterCount := 0
-	for _, answer := range answers {
-		if answer.isVoter() {
-			voterCount++
-		}
-	}
-	isStuck := p.mirror.Load().getRevision() == 0 && p.member.Load().hasWaitedFor(firstCatchUpTimeout)
-	if !isStuck || own.IsRejoining || voterCount <= len(p.Config.Peers)/2 {
-		return nil
-	}
-	return cmp.Or(p.Positions.Update(func(own *Positions) { own.IsLost = true }), errDiverged)
 }
 
 // serveEtcd passes messages of Raft only from a controller that had no conflict with this one when the connection began.

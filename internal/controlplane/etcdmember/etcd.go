@@ -2,7 +2,6 @@ package etcdmember
 
 import (
 	"context"
-	"crypto/cipher"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -34,7 +33,6 @@ const leaderTransferTimeout = time.Second
 type Member struct {
 	Etcd                 *embed.Etcd
 	client               *clientv3.Client
-	recordCipher         cipher.AEAD
 	peerHandler          http.Handler
 	positions            *PositionFile
 	isStarted, isClosing atomic.Bool
@@ -49,7 +47,7 @@ type Member struct {
 var ErrDamaged = errors.New("data directory is damaged")
 
 func startEtcd(etcdConfig *embed.Config, config *Config, positions *PositionFile) (*Member, error) {
-	member := &Member{recordCipher: config.RecordCipher, positions: positions, halted: make(chan struct{})}
+	member := &Member{positions: positions, halted: make(chan struct{})}
 	etcdLogger := member.newLogger(config.Logger)
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger)
 	started := make(chan error, 1)

@@ -31,9 +31,7 @@ func (m *Member) monitorProgress(ctx context.Context) error {
 	}
 }
 
-func (m *Member) isStalled() bool { return m.hasWaitedFor(stallTimeout) }
-
-func (m *Member) hasWaitedFor(timeout time.Duration) bool {
+func (m *Member) isStalled() bool {
 	start := m.waitingSince.Load()
-	return start != nil && time.Since(*start) > timeout
+	return start != nil && time.Since(*start) > stallTimeout
 }

@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/picoleta/ostraka/internal/base/security"
@@ -29,8 +26,6 @@ type Mirror struct {
 	Member *Member
 	// advanced fires for every revision; changed only for one that may be in a map delta.
 	advanced, Changed wait.Broadcast
-	// Polls wakes only the polls that a change concerns.
-	Polls wait.Topics[state.Topic]
 
 	Mutex sync.RWMutex
 	State *state.State // has revision 0 until it is loaded
@@ -78,36 +73,23 @@ func (m *Mirror) load(response *clientv3.GetResponse) error {
 			}
 		}
 	}
-	// In this order, the records rebuild the change log, so that clients keep their maps and caches.
-	slices.SortFunc(response.Kvs, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 	loaded := state.NewState()
-	loaded.Changes = state.ChangeLog{StartRevision: 1, LoadRevision: response.Header.Revision}
 	for _, record := range response.Kvs {
-		if err := m.applyRecord(loaded, record); err != nil {
-			return err
-		}
-		if id, isKey := strings.CutPrefix(string(record.Key), state.KeyTable+"/"); isKey && record.Version > 1 {
-			loaded.RecordKeyChange(id)
+		if err := loaded.ApplyRecord(string(record.Key), record.Value, record.ModRevision); err != nil {
+			return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", record.Key, err))
 		}
 	}
 	if err := loaded.Checksum.VerifyRecords(); err != nil {
 		return classifyRecordError(err)
 	}
 	loaded.Revision = response.Header.Revision
+	loaded.Changes = state.ChangeLog{StartRevision: loaded.Revision}
 	m.Mutex.Lock()
 	loaded.StartTerm = cmp.Or(m.State.StartTerm, response.Header.RaftTerm)
 	m.State = loaded
 	m.Mutex.Unlock()
 	m.advanced.Notify()
 	m.Changed.Notify()
-	m.Polls.Notify(state.Topic{})
-	return nil
-}
-
-func (m *Mirror) applyRecord(s *state.State, record *mvccpb.KeyValue) error {
-	if err := applyStoredRecord(s, m.Member.recordCipher, string(record.Key), record.Value, record.ModRevision); err != nil {
-		return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", record.Key, err))
-	}
 	return nil
 }
 
@@ -137,17 +119,16 @@ func (m *Mirror) applyEvents(events []*clientv3.Event) error {
 	defer m.Mutex.Unlock()
 	previousRevision := m.State.Revision
 	for _, event := range events {
-		if err := m.applyRecord(m.State, event.Kv); err != nil {
-			return err
+		if err := m.State.ApplyRecord(string(event.Kv.Key), event.Kv.Value, event.Kv.ModRevision); err != nil {
+			return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", event.Kv.Key, err))
 		}
 	}
 	if err := m.State.Checksum.VerifyRecords(); err != nil {
 		return classifyRecordError(err)
 	}
 	m.advanced.Notify()
-	for topic := range m.State.ListTopics(previousRevision) {
+	if len(m.State.Changes.ListAfter(previousRevision)) > 0 {
 		m.Changed.Notify()
-		m.Polls.Notify(topic)
 	}
 	return nil
 }

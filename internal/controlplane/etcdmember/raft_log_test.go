@@ -27,7 +27,6 @@ func TestLargeTransactionCountsAsSeveralRaftEntries(t *testing.T) {
 	}
 	etcdConfig, err := NewEtcdConfig(config, credentials)
 	require.NoError(t, err)
-	config.RecordCipher = newRecordCipher(t)
 	member, err := startEtcd(etcdConfig, &config, nil)
 	require.NoError(t, err)
 	defer member.Close()

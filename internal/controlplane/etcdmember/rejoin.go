@@ -216,7 +216,7 @@ func (p *PeerPort) Rejoin(ctx context.Context, etcdConfig embed.Config, answers 
 		return nil, cause
 	}
 	// A full filesystem may be the only cause, and would fail the learner after its state is discarded.
-	if err := checkFreeSpace(p.Config, MinFreeBytesForNewLog); err != nil {
+	if err := checkFreeSpace(p.Config); err != nil {
 		return nil, fmt.Errorf("%w, and %w: %w", cause, errNotAdmitted, err)
 	}
 	admission, err := p.RequestRejoin(ctx)
@@ -273,8 +273,7 @@ func (p *PeerPort) exchangePositions(ctx context.Context) error {
 		if otherGenerationCount := len(allAnswers) - len(answers); otherGenerationCount > len(p.Config.Peers)/2 {
 			return fmt.Errorf("%w; start it again, and it rejoins", errOtherGeneration)
 		}
-		err := cmp.Or(p.storePositions(ctx, answers), p.checkDivergence(ctx, own, answers), p.advanceRejoin(ctx))
-		if err := cmp.Or(err, p.checkFirstCatchUp(own, answers)); err != nil {
+		if err := cmp.Or(p.storePositions(ctx, answers), p.checkDivergence(ctx, own, answers), p.advanceRejoin(ctx)); err != nil {
 			return err
 		}
 		if !wait.Sleep(ctx, ExchangeInterval) {

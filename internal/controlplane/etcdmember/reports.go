@@ -34,7 +34,6 @@ func (p *PeerPort) MakeReport(member *Member) *ControllerReport {
 	if certificate := p.Config.DashboardCertificate; certificate != nil {
 		report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--dashboard-tls-cert", time.Now())
 	}
-	report.Findings = append(report.Findings, p.Config.AuditLog.ListFindings()...)
 	// etcd does not notice this, because its descriptors stay valid.
 	if _, err := os.Stat(member.Etcd.Server.Cfg.BackendPath()); err != nil {
 		report.Findings = append(report.Findings, api.Finding{

@@ -152,7 +152,6 @@ func (w *Writer) applyOperations(base *state.State, batch []*operation) (t *stat
 		w.planner = nil
 	}
 	t, w.planner = state.NewTransaction(base, w.planner), nil
-	t.RewriteUnsealedRecords()
 	t.SupplyAdminKey(w.adminKey)
 	// The header is part of every commit, so the version rises with the first record that may need it.
 	t.Header.FormatVersion = state.FormatVersion
@@ -194,7 +193,7 @@ func (m *Member) commitWrites(
 		if value == "" {
 			requests = append(requests, clientv3.OpDelete(key))
 		} else {
-			requests = append(requests, clientv3.OpPut(key, string(sealSecret(m.recordCipher, key, []byte(value)))))
+			requests = append(requests, clientv3.OpPut(key, value))
 		}
 	}
 	if len(requests) == 0 {

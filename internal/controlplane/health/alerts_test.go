@@ -34,9 +34,9 @@ func findSubmatches(t *testing.T, path, pattern string) (values []string) {
 func listFindingKinds(t *testing.T) (kinds []string) {
 	paths, err := fs.Glob(repository, "internal/*/*/*.go")
 	require.NoError(t, err)
-	topLevelPaths, err := fs.Glob(repository, "internal/*/*.go")
+	gatewayPaths, err := fs.Glob(repository, "internal/gateway/*.go")
 	require.NoError(t, err)
-	for _, path := range append(paths, topLevelPaths...) {
+	for _, path := range append(paths, gatewayPaths...) {
 		if !strings.HasSuffix(path, "_test.go") {
 			kinds = append(kinds, findSubmatches(t, path, `FindingKind\s+= "([^"]+)"`)...)
 		}
@@ -46,7 +46,7 @@ func listFindingKinds(t *testing.T) (kinds []string) {
 }
 
 func TestEachFindingKindIsDocumented(t *testing.T) {
-	documented := findSubmatches(t, "docs/status.md", "(?m)^\\| `(\\w+)` \\| (?:notice|degraded|unavailable)")
+	documented := findSubmatches(t, "docs/operations.md", "(?m)^\\| `(\\w+)` \\| (?:notice|degraded|unavailable)")
 	require.ElementsMatch(t, listFindingKinds(t), documented, "the table of findings needs one row for each kind")
 }
 

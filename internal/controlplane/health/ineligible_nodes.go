@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -44,23 +43,10 @@ func (m *Monitor) ListUnreachableNodes() map[cluster.NodeID]bool {
 	return unreachable
 }
 
-// avoidedNodes is a result of ListAvoidedNodes, which spares most creations a scan of all heartbeats.
-type avoidedNodes struct {
-	nodes  map[cluster.NodeID]bool
-	serial uint64
-	// expiry covers the heartbeats that end.
-	expiry time.Time
-}
-
-// ListAvoidedNodes returns the running nodes on which a new allocation could not store a file. The result is immutable.
+// ListAvoidedNodes returns the running nodes on which a new allocation could not store a file.
 func (m *Monitor) ListAvoidedNodes() map[cluster.NodeID]bool {
-	serial := m.Overview.avoidanceSerial.Load()
-	if cached := m.Overview.avoided.Load(); cached != nil && cached.serial == serial && time.Now().Before(cached.expiry) {
-		return cached.nodes
-	}
 	avoided := m.Overview.ListFullNodes()
 	maps.Copy(avoided, m.ListUnreachableNodes())
-	m.Overview.avoided.Store(&avoidedNodes{avoided, serial, time.Now().Add(MonitorInterval)})
 	return avoided
 }
 

@@ -2,7 +2,6 @@ package health
 
 import (
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
@@ -24,8 +23,6 @@ type Monitor struct {
 	Repairing     repairingNodes
 	Refusals      refusedRegistrations
 	Overview      overviewState
-	// ReplacementDelay is the last result of membership.Timers.GetReplacementDelay.
-	ReplacementDelay atomic.Int64
 }
 
 // NewMonitor returns a monitor that has received no heartbeat.

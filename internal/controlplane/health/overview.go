@@ -28,9 +28,6 @@ type overviewState struct {
 	// spaceReports maps a node's process to its last *api.SpaceReport.
 	spaceReports sync.Map
 	usage        atomic.Pointer[placement.Usage]
-	// avoidanceSerial rises with each heartbeat that may change the result of ListAvoidedNodes.
-	avoidanceSerial atomic.Uint64
-	avoided         atomic.Pointer[avoidedNodes]
 
 	// mutex is held during a health check, so that concurrent requests share it.
 	mutex    sync.Mutex
@@ -44,11 +41,7 @@ type receivedHeartbeat struct {
 }
 
 func (o *overviewState) RecordHeartbeat(p state.Process, request *api.MapRequest) {
-	previous := o.getHeartbeat(p)
 	o.heartbeats.Store(p, receivedHeartbeat{request, time.Now().Add(HeartbeatTimeout)})
-	if request.GatewayReport != nil || request.IsLowOnSpace != previous.IsLowOnSpace {
-		o.avoidanceSerial.Add(1)
-	}
 	if request.Space != nil {
 		o.spaceReports.Store(p, request.Space)
 	}

@@ -50,14 +50,14 @@ func newReachability(view *state.Topology, confirmation *Round, gatewayReports m
 }
 
 // addRequestedProbes takes the result of collectGatewayProbes.
-func (r *Reachability) addRequestedProbes(probesByGateway map[string][]api.Probe, nodesOfFollowers map[cluster.NodeID]*api.MapRequest) {
+func (r *Reachability) addRequestedProbes(probesByGateway map[string][]api.Probe) {
 	r.requestedProbes = probesByGateway
 	for name, probes := range probesByGateway {
 		for _, probe := range probes {
 			if probe.Error == "" {
 				r.confirmingGateways[probe.Node] = append(r.confirmingGateways[probe.Node], name)
-			} else if isFailed := r.FailuresByGateway[name]; isFailed != nil && (r.isReached[probe.Node] || nodesOfFollowers[probe.Node] != nil) {
-				// The probe had finalProbeTimeout, so neither the success of a peer nor an earlier call to a follower refutes it.
+			} else if isFailed := r.FailuresByGateway[name]; isFailed != nil && r.isReached[probe.Node] {
+				// The probe had finalProbeTimeout, so the success of a peer does not refute it.
 				isFailed[probe.Node] = true
 				r.addProbe("gateway "+name, api.Probe{Node: probe.Node, Error: probe.Error})
 			}

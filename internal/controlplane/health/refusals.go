@@ -8,11 +8,7 @@ import (
 )
 
 // refusedRegistrations is the leader's soft state. It tells a node that runs and waits to register from one that is down.
-type refusedRegistrations struct {
-	byNode sync.Map
-	// startFailures has the cause of each node's last exit before a registration, until its next one.
-	startFailures sync.Map
-}
+type refusedRegistrations struct{ byNode sync.Map }
 
 type refusedRegistration struct {
 	cause  string
@@ -21,7 +17,6 @@ type refusedRegistration struct {
 
 // RecordResult takes the error of a registration, which a waiting node repeats several times within HeartbeatTimeout.
 func (r *refusedRegistrations) RecordResult(id cluster.NodeID, err error) {
-	r.startFailures.Delete(id)
 	if err == nil {
 		r.byNode.Delete(id)
 	} else {
@@ -36,19 +31,6 @@ func (r *refusedRegistrations) ListCauses() map[cluster.NodeID]string {
 		if refusal := stored.(refusedRegistration); time.Now().Before(refusal.expiry) {
 			causes[id.(cluster.NodeID)] = refusal.cause
 		}
-	}
-	return causes
-}
-
-// RecordStartFailure takes a text from the node.
-func (r *refusedRegistrations) RecordStartFailure(id cluster.NodeID, cause string) {
-	r.startFailures.Store(id, cause)
-}
-
-func (r *refusedRegistrations) listStartFailures() map[cluster.NodeID]string {
-	causes := map[cluster.NodeID]string{}
-	for id, cause := range r.startFailures.Range {
-		causes[id.(cluster.NodeID)] = cause.(string)
 	}
 	return causes
 }

@@ -31,8 +31,7 @@ const (
 // heartbeats deliver. A node gathers a report after it receives the number, so the
 // report is newer than the request without any comparison of clocks.
 type ReportCollector struct {
-	// Requested signals each node that a new round asks.
-	Requested wait.Topics[cluster.NodeID]
+	RoundStarted wait.Broadcast
 
 	mutex sync.Mutex
 	// lastRound starts at random, so that a report for another controller's round never counts.
@@ -101,9 +100,7 @@ func (r *ReportCollector) CollectFirstReports(
 		request.Round = current.number
 	}
 	r.mutex.Unlock()
-	for id := range requests {
-		r.Requested.Notify(id)
-	}
+	r.RoundStarted.Notify()
 	current.waitForReports(ctx)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

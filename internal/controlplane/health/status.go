@@ -20,8 +20,6 @@ type StatusInputs struct {
 	gateways     []*cluster.Gateway
 	// refusals has the cause for each node that waits to register.
 	refusals map[cluster.NodeID]string
-	// startFailures has the cause for each node that has exited at its start.
-	startFailures map[cluster.NodeID]string
 	// gatewayReports has those of the gateways that serve. It and controllerReports are by name.
 	gatewayReports    map[string]api.GatewayReport
 	controllerReports map[string]*etcdmember.ControllerReport
@@ -32,12 +30,6 @@ type StatusInputs struct {
 	hungNodes map[cluster.NodeID]bool
 	// gatewayChecks is the result of checkGateways.
 	gatewayChecks *Round
-	// slotBytes is that of placement.Usage.
-	slotBytes map[cluster.GroupID]int64
-	// replacementDelay is the time until the next node that is down loses its slots, or at most 0.
-	replacementDelay time.Duration
-	// incompleteAllocationCount sums the groups with fewer than 10 complete members.
-	incompleteAllocationCount int
 	// clientViews caches the result of listClientViews.
 	clientViews []clientView
 }
@@ -76,14 +68,9 @@ func (m *Monitor) gatherStatusInputs(ctx context.Context) (inputs *StatusInputs,
 		return nil, err
 	}
 	inputs.Evidence.excludeExpiringFragments()
-	if usage := m.Overview.GetUsage(); usage != nil {
-		inputs.slotBytes = usage.SlotBytes
-	}
-	inputs.replacementDelay = time.Duration(m.ReplacementDelay.Load())
 	m.attributeLostBlobs(ctx, inputs.Evidence.First)
 	inputs.gatewayChecks = <-gatewayChecks
 	inputs.gateways, inputs.refusals = m.listHeardGateways(), m.Refusals.ListCauses()
-	inputs.startFailures = m.Refusals.listStartFailures()
 	inputs.gatewayReports = m.getGatewayReports(inputs.gateways)
 	inputs.addSampledFailures()
 	gatewayRound := make(chan map[string][]api.Probe, 1)
@@ -98,7 +85,7 @@ func (m *Monitor) gatherStatusInputs(ctx context.Context) (inputs *StatusInputs,
 	inputs.controllerReports = <-controllerReports
 	inputs.addProcessesOfFollowers()
 	inputs.Reachability = newReachability(inputs.View, confirmation, inputs.gatewayReports)
-	inputs.Reachability.addRequestedProbes(gatewayProbes, inputs.nodesOfFollowers)
+	inputs.Reachability.addRequestedProbes(gatewayProbes)
 	return inputs, checkRoundsCompleted(ctx)
 }
 

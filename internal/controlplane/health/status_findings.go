@@ -56,7 +56,7 @@ func (b *statusBuilder) finishStatus() *api.Status {
 			class.Count++
 		}
 		b.FindingCounts = append(b.FindingCounts, class)
-		b.addFindings(b.truncateFindings(findings[:class.Count])...)
+		b.addFindings(truncateFindings(findings[:class.Count])...)
 		findings = findings[class.Count:]
 	}
 	for _, finding := range b.Findings {
@@ -68,15 +68,11 @@ func (b *statusBuilder) finishStatus() *api.Status {
 }
 
 // truncateFindings takes findings of one kind and severity. If they are too many, the last that it returns counts the rest.
-func (b *statusBuilder) truncateFindings(findings []api.Finding) []api.Finding {
+func truncateFindings(findings []api.Finding) []api.Finding {
 	if len(findings) <= api.MaxListedFindings {
 		return findings
 	}
-	listedCount := api.MaxListedFindings - 1
-	if b.Outage != nil && findings[0].Kind != findingFileLost {
-		// The outage is their common cause, so one example suffices.
-		listedCount = 1
-	}
+	const listedCount = api.MaxListedFindings - 1
 	return append(findings[:listedCount:listedCount], api.Finding{
 		Kind: findings[0].Kind, Severity: findings[0].Severity, Subject: fmt.Sprintf("%d more", len(findings)-listedCount),
 		Description: fmt.Sprintf("findings of the kind %s", findings[0].Kind), NextStep: "they appear once those above are resolved",

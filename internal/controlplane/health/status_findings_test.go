@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,15 +18,13 @@ import (
 
 // statusScenario holds the inputs of a status without any process. Its nodes have the IDs from 1, and start without a fault.
 type statusScenario struct {
-	view             *state.Topology
-	reports          *Round
-	confirmation     *Round
-	gateways         []*cluster.Gateway
-	gatewayReports   map[string]api.GatewayReport
-	gatewayProbes    map[string][]api.Probe
-	gatewayCheck     *api.NodeReport
-	slotBytes        map[cluster.GroupID]int64
-	replacementDelay time.Duration
+	view           *state.Topology
+	reports        *Round
+	confirmation   *Round
+	gateways       []*cluster.Gateway
+	gatewayReports map[string]api.GatewayReport
+	gatewayProbes  map[string][]api.Probe
+	gatewayCheck   *api.NodeReport
 	// refreshes are those that a follower reports.
 	refreshes []etcdmember.MapRefresh
 	// groupReports has what each slot reports, in every group.
@@ -111,7 +108,6 @@ func (s *statusScenario) buildStatus() *api.Status {
 	}
 	evidence.excludeExpiringFragments()
 	b := &statusBuilder{&api.Status{}, &StatusInputs{
-		slotBytes: s.slotBytes, replacementDelay: s.replacementDelay,
 		View: s.view, Evidence: evidence, gateways: s.gateways, gatewayReports: maps.Clone(s.gatewayReports),
 	}}
 	b.controllerReports = map[string]*etcdmember.ControllerReport{"follower": {Refreshes: s.refreshes}}
@@ -120,7 +116,7 @@ func (s *statusScenario) buildStatus() *api.Status {
 	b.addSampledFailures()
 	b.addProcessesOfFollowers()
 	b.Reachability = newReachability(s.view, s.confirmation, b.gatewayReports)
-	b.Reachability.addRequestedProbes(s.gatewayProbes, b.nodesOfFollowers)
+	b.Reachability.addRequestedProbes(s.gatewayProbes)
 	b.summarizeGateways()
 	b.summarizeNodes(func(cluster.NodeID) bool { return false })
 	b.summarizeGroups()
@@ -294,7 +290,7 @@ func TestFindingsAreBoundedInALargeOutage(t *testing.T) {
 	require.Equal(t, 300, countFindings(status)[findingNodeDown])
 	require.LessOrEqual(t, len(status.Findings), api.MaxListedFindings*len(status.FindingCounts))
 	require.Equal(t, api.HealthUnavailable, status.Findings[0].Severity)
-	require.Contains(t, fmt.Sprint(status.Causes), "299 more: findings of the kind node_down")
+	require.Contains(t, fmt.Sprint(status.Causes), "291 more: findings of the kind node_down")
 	encoded, err := json.Marshal(status)
 	require.NoError(t, err)
 	require.Less(t, len(encoded), 32<<10)

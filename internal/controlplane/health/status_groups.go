@@ -56,14 +56,10 @@ func (b *statusBuilder) summarizeGroups() {
 	b.WorstDomain = findWorstDomain(totals.costs)
 	b.checkBacklog(totals)
 	b.checkDomains(totals)
-	b.summarizeOutage()
 }
 
 func (b *statusBuilder) addBacklog(totals *groupTotals, group *cluster.Group, summary *GroupSummary, allocationCount int) {
 	b.Allocations += allocationCount
-	if summary.Complete != cluster.AllSlots {
-		b.incompleteAllocationCount += allocationCount
-	}
 	b.LaggingAllocations += min(summary.LaggingCount, allocationCount)
 	b.TentativeAllocations += summary.tentativeCount
 	b.MissingFragments += summary.missingFragmentCount

@@ -76,9 +76,6 @@ func (b *statusBuilder) addDownNode(node *cluster.Node, isConnected bool) {
 	case cause != "" && !isConnected:
 		finding.Description = "runs, but waits to register (" + cause + ")"
 		finding.NextStep = "check that its own disk is mounted at its --data-dir, before you remove it"
-	case b.startFailures[node.ID] != "" && !isConnected:
-		finding.Description += fmt.Sprintf("; its last start failed with %.600q", b.startFailures[node.ID])
-		finding.NextStep = "correct its mounts or its flags and start it, before you remove it"
 	case b.hungNodes[node.ID]:
 		finding.Description = "runs, but its disk completes no write"
 		finding.NextStep = "check its disk and its filesystem; other nodes take its slots after --replace-after"

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -26,10 +25,6 @@ func (s *StatusInputs) listClientViews() (views []clientView) {
 				view[probe.Node] = probe
 			}
 		}
-		// A gateway that has stopped during this status has only the successes of its last heartbeat, which may precede an outage.
-		if _, hasAnswered := s.Reachability.requestedProbes[name]; !hasAnswered && len(s.Reachability.requestedProbes) > 0 {
-			maps.DeleteFunc(view, func(_ cluster.NodeID, probe api.Probe) bool { return probe.Error == "" })
-		}
 		views = append(views, view)
 	}
 	if len(views) == 0 {
@@ -42,25 +37,13 @@ func (v clientView) hasConclusiveFailure(id cluster.NodeID) bool {
 	return v[id].Error != "" && !v[id].IsInconclusive
 }
 
-// hasFailedAllRequestedProbes outweighs the node's call to a follower, which may precede an outage.
-func (r *Reachability) hasFailedAllRequestedProbes(id cluster.NodeID) bool {
-	for _, probes := range r.requestedProbes {
-		if slices.ContainsFunc(probes, func(probe api.Probe) bool { return probe.Node == id }) {
-			return len(r.confirmingGateways[id]) == 0
-		}
-	}
-	return false
-}
-
 // mayServe reports whether the node is known to run, and nothing shows that the client with view cannot use it.
 func (s *StatusInputs) mayServe(view clientView, node *cluster.Node) bool {
 	id := node.ID
 	switch {
 	case view.hasConclusiveFailure(id) || node.State == cluster.NodeRemoved:
 		return false
-	case s.Evidence.First.Reports[id].NodeReport != nil:
-		return true
-	case s.nodesOfFollowers[id] != nil && !s.Reachability.hasFailedAllRequestedProbes(id):
+	case s.Evidence.First.Reports[id].NodeReport != nil || s.nodesOfFollowers[id] != nil:
 		return true
 	default:
 		return !s.hungNodes[id] && s.refusals[id] == "" && (view[id] == api.Probe{Node: id} || s.Evidence.First.isReached(id))

@@ -31,11 +31,6 @@ func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (ap
 		Name: request.Name, CreatedAt: t.Now, PredecessorSerial: t.FindPredecessorSerial(request.Name),
 		ID: assignID(t, groupID, formed),
 	}
-	if formed != nil {
-		for _, spare := range t.GetPlanner().FormSpareGroups() {
-			storeNewGroup(t, spare)
-		}
-	}
 	t.Allocations.Put(request.Name, state.AllocationRecord{Allocation: allocation, RequestID: request.RequestID})
 	return allocation, nil
 }
@@ -43,15 +38,11 @@ func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (ap
 // assignID returns the ID of a new allocation. It first stores formed, unless the group exists already.
 func assignID(t *state.Transaction, groupID cluster.GroupID, formed *cluster.Group) cluster.AllocationID {
 	if formed != nil {
-		storeNewGroup(t, formed)
+		formed.Lineage = t.DrawLineage()
+		t.Groups.Put(groupID, *formed)
 	}
 	t.Header.LastSerial++
 	return cluster.AllocationID{Group: groupID, CreationEpoch: t.Groups.Get(groupID).Epoch, Serial: t.Header.LastSerial}
-}
-
-func storeNewGroup(t *state.Transaction, formed *cluster.Group) {
-	formed.Lineage = t.DrawLineage()
-	t.Groups.Put(formed.ID, *formed)
 }
 
 // CheckDeletionIsSafe takes the allocation's group, or nil. A lost group is deleted with its last allocation, so none may be unknown.
@@ -77,7 +68,12 @@ func DeleteAllocation(t *state.Transaction, id cluster.AllocationID) {
 
 // checkGroupRecorders precedes a creation, which syncGroup could not undo.
 func checkGroupRecorders(s *state.State) error {
-	upCount, requiredCount := s.UpNodeCount, recovery.CountGroupRecorders(s)
+	upCount, requiredCount := 0, recovery.CountGroupRecorders(s)
+	for _, node := range s.Nodes {
+		if node.Up {
+			upCount++
+		}
+	}
 	if upCount >= requiredCount {
 		return nil
 	}

@@ -11,23 +11,23 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// PlanLocations creates the data allocations that the owner needs for its new blobs. isFull has the nodes that refuse saves.
-func PlanLocations(t *state.Transaction, request *history.PlanRequest, isFull map[cluster.NodeID]bool) (history.Plan, error) {
+// PlanLocations creates the data allocations that the owner needs for its new blobs, and returns all that it has.
+func PlanLocations(t *state.Transaction, request *api.LocationRequest) ([]history.Location, error) {
 	if err := recovery.AssumeAbsence.CheckTransaction(t); err != nil {
-		return history.Plan{}, err
+		return nil, err
 	}
 	owner, locations, isUsed := request.Owner, []history.Location{}, map[cluster.GroupID]bool{}
 	for _, id := range t.ListDataAllocations(owner) {
 		locations, isUsed[id.Group] = append(locations, history.Location{ID: id}), true
 	}
-	if t.FindAllocation(owner) == nil {
-		return history.Plan{Locations: locations}, nil
+	isUseful := request.Placement == history.PlacementSpread || (request.Placement == history.PlacementAuto && t.GetPlanner().HasSpareNodes())
+	if !isUseful || t.FindAllocation(owner) == nil {
+		return locations, nil
 	}
 	if err := cmp.Or(recovery.CheckGroupIsConfirmed(t.Base, owner.Group), checkGroupRecorders(t.Base)); err != nil {
-		return history.Plan{}, err
+		return nil, err
 	}
-	groups, plan := t.GetPlanner().PlanSpreading(request, isUsed, isFull)
-	for _, group := range groups {
+	for _, group := range t.GetPlanner().SelectDataGroups(owner.Group, isUsed) {
 		if !isUsed[group.ID] {
 			id := assignID(t, group.ID, group.Formed)
 			allocation := api.Allocation{Name: api.MakeDataName(owner, id), ID: id, CreatedAt: t.Now}
@@ -37,6 +37,5 @@ func PlanLocations(t *state.Transaction, request *history.PlanRequest, isFull ma
 		index := slices.IndexFunc(locations, func(location history.Location) bool { return location.ID.Group == group.ID })
 		locations[index].Weight = group.Weight
 	}
-	plan.Locations = locations
-	return plan, nil
+	return locations, nil
 }

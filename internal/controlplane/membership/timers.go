@@ -11,9 +11,6 @@ import (
 // settlePeriod is how long a node must be up before it takes slots, so that nodes that join together are planned together.
 const settlePeriod = 10 * time.Second
 
-// stableUptimeDivisor gives the share of the replacement timeout for which a node must run to end its downtime: a minute by default.
-const stableUptimeDivisor = 30
-
 // replanInterval applies while nothing changes but the catalog.
 const replanInterval = 10 * time.Second
 
@@ -81,11 +78,8 @@ func NewTimers(replaceAfter time.Duration) *Timers {
 
 // livenessPeriod is the time since which a node has been up, or down.
 type livenessPeriod struct {
-	isUp bool
-	// start of a period that is down precedes any short runs, so that a node in a crash loop is replaced.
+	isUp  bool
 	start time.Time
-	// earlierDowntime is the length of the period before one that is up.
-	earlierDowntime time.Duration
 	// overfilledAt is the last time at which the node was low on space while it copied a slot.
 	overfilledAt time.Time
 }
@@ -94,16 +88,8 @@ type livenessPeriod struct {
 func (t *Timers) updatePeriods(view *state.Topology, now time.Time) {
 	isMassOutage := view.IsMassOutage()
 	for id, node := range view.Nodes {
-		switch period, isKnown := t.periods[id]; {
-		case !isKnown || (isMassOutage && !node.Up):
+		if period, isKnown := t.periods[id]; !isKnown || period.isUp != node.Up || (isMassOutage && !node.Up) {
 			t.periods[id] = livenessPeriod{isUp: node.Up, start: now}
-		case period.isUp == node.Up:
-		case node.Up:
-			t.periods[id] = livenessPeriod{isUp: true, start: now, earlierDowntime: now.Sub(period.start)}
-		case period.earlierDowntime > 0 && now.Sub(period.start) < t.replaceAfter/stableUptimeDivisor:
-			t.periods[id] = livenessPeriod{start: period.start.Add(-period.earlierDowntime)}
-		default:
-			t.periods[id] = livenessPeriod{start: now}
 		}
 	}
 }
@@ -128,22 +114,3 @@ func (t *Timers) BeginStep(view *state.Topology, now time.Time) *Step {
 
 // RequestPlan makes the next step rebalance.
 func (t *Timers) RequestPlan() { t.planAt = time.Time{} }
-
-// GetReplacementDelay returns the time until the next node of step that is down fails, or 0 if all such nodes have failed.
-// Without any, it is the full timeout, because a node's reports end before it counts as down.
-func (t *Timers) GetReplacementDelay(step *Step, now time.Time) time.Duration {
-	delay, isWaiting, hasFailedNode := t.replaceAfter, false, false
-	for _, group := range step.View.Groups {
-		for _, member := range group.Members {
-			if step.Failed[member.Node] {
-				hasFailedNode = true
-			} else if period := t.periods[member.Node]; !period.isUp {
-				delay, isWaiting = min(delay, t.replaceAfter-now.Sub(period.start)), true
-			}
-		}
-	}
-	if hasFailedNode && !isWaiting {
-		return 0
-	}
-	return delay
-}

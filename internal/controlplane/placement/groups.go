@@ -54,12 +54,7 @@ func (p *Planner) formGroupWith(seed *node) (members, bool) {
 		return members{}, false
 	}
 	// The fallback may use every node, so it shows the best possible spread over failure domains.
-	compare := compareGroupLoads
-	if len(seed.groups) == 0 {
-		// Only then can it become the group. Counting peers is most of the cost of a selection.
-		compare = comparePeerCounts
-	}
-	fallback := p.selectMembers(seed, p.nodes, compare)
+	fallback := p.selectMembers(seed, p.nodes, comparePeerCounts)
 	isUsable := func(m members) bool {
 		return m.countDomainPairs() <= fallback.countDomainPairs() && m.countDown() <= p.minDownCount &&
 			m.countOverloaded() <= fallback.countOverloaded()

@@ -1,7 +1,7 @@
 // Package placement forms placement groups and assigns allocations to them. It
 // performs no I/O, and its results depend only on its input and random source.
 //
-// Groups are formed on demand, one for each new allocation or in small batches, so a cluster
+// Groups are formed on demand, at most one for each new allocation, so a cluster
 // whose nodes register gradually never commits all its groups to the first ten.
 // journal/placement.md and journal/placement-by-bytes.md have the alternatives and the measurements.
 package placement
@@ -76,8 +76,6 @@ type Planner struct {
 	// candidates are the groups with minDownCount members down, which no group has fewer of.
 	candidates   []*group
 	minDownCount int
-	// spares had no allocation when they were added.
-	spares []*group
 	// avoided is the last argument of AvoidNodes.
 	avoided map[cluster.NodeID]bool
 	// usage is the last argument of SetUsage.
@@ -101,9 +99,6 @@ func NewPlanner(nodes []cluster.Node, groups []*cluster.Group, countAllocations 
 		added := p.addGroup(existing.ID, groupMembers)
 		added.stored = existing
 		added.addSize(size{allocationCount: countAllocations(existing.ID)})
-		if added.allocationCount == 0 {
-			p.spares = append(p.spares, added)
-		}
 		for slot, member := range groupMembers {
 			if existing.Joining.Has(cluster.Slot(slot)) || member.ID == existing.Incoming.Node {
 				member.incomingGroups = append(member.incomingGroups, added)
@@ -161,10 +156,6 @@ func (p *Planner) AvoidNodes(avoided map[cluster.NodeID]bool) {
 func (p *Planner) PlaceAllocation() (cluster.GroupID, *cluster.Group, error) {
 	if len(p.nodes) < cluster.MemberCount && len(p.groups) == 0 {
 		return 0, nil, ErrTooFewNodes
-	}
-	if spare := p.takeSpareGroup(); spare != nil {
-		spare.addSize(size{allocationCount: 1})
-		return spare.id, nil, nil
 	}
 	if groupMembers, isFormed := p.formGroup(); isFormed {
 		formed, stored := p.addFormedGroup(groupMembers)

@@ -43,20 +43,12 @@ func MergeCatalogEntry(t *state.Transaction, entry api.CatalogEntry) {
 	}
 	_, hasOwner := entry.FindOwner()
 	hasName := hasOwner || (api.ValidateAllocationName(entry.Name) == nil && !entry.HasProvisionalName())
-	// Any name but the original one was given by an adoption that the state lacks, and so was a longer list of overruled claimants.
-	isAwaitingName := stored != nil && stored.HasProvisionalName()
-	if stored != nil && cmp.Or(stored.OriginalName, stored.Name) == entry.Name {
-		isAwaitingName = len(entry.OverruledSerials) > len(stored.OverruledSerials)
-	}
-	// Only the count reveals an adoption to a state from before the name was contested.
-	if stored != nil && entry.AdoptionCount != stored.AdoptionCount {
-		isAwaitingName = entry.AdoptionCount > stored.AdoptionCount
-	}
+	// Any name but the original one was given by an adoption that the state lacks.
+	isAwaitingName := stored != nil && stored.HasProvisionalName() && stored.OriginalName != entry.Name
 	if stored != nil && (!isAwaitingName || !hasName) {
 		return
 	}
 	record := state.AllocationRecord{Allocation: entry.Allocation}
-	record.OverruledSerials, record.AdoptionCount = entry.OverruledSerials, entry.AdoptionCount
 	if record.CreatedAt.IsZero() {
 		record.CreatedAt = t.Now
 	}
@@ -85,31 +77,11 @@ func displaceAllocation(t *state.Transaction, record state.AllocationRecord) {
 func settleName(t *state.Transaction, name string) {
 	claimants := t.ListDisplaced(name)
 	latest := slices.DeleteFunc(slices.Clone(claimants), func(earlier *state.AllocationRecord) bool {
-		return slices.ContainsFunc(claimants, func(later *state.AllocationRecord) bool { return supersedesClaimant(later, earlier) })
+		return slices.ContainsFunc(claimants, func(later *state.AllocationRecord) bool { return later.PredecessorSerial == earlier.ID.Serial })
 	})
 	if len(latest) == 1 && t.Allocations.Get(name) == nil {
 		t.RenameAllocation(latest[0], name)
 	}
-}
-
-// supersedesClaimant lets an adoption prevail over a link to a predecessor, and over each adoption that it includes.
-func supersedesClaimant(later, earlier *state.AllocationRecord) bool {
-	if !slices.Contains(later.OverruledSerials, earlier.ID.Serial) {
-		return later.PredecessorSerial == earlier.ID.Serial && !slices.Contains(earlier.OverruledSerials, later.ID.Serial)
-	}
-	isOmitted := func(serial uint64) bool { return !slices.Contains(later.OverruledSerials, serial) }
-	return len(later.OverruledSerials) > len(earlier.OverruledSerials) && !slices.ContainsFunc(earlier.OverruledSerials, isOmitted)
-}
-
-// ListOverruledSerials returns the OverruledSerials of an allocation that an admin prefers to claimants.
-func ListOverruledSerials(adopted cluster.AllocationID, claimants []*state.AllocationRecord) (serials []uint64) {
-	for _, claimant := range claimants {
-		if serials = append(serials, claimant.OverruledSerials...); claimant.ID != adopted {
-			serials = append(serials, claimant.ID.Serial)
-		}
-	}
-	slices.Sort(serials)
-	return slices.Compact(serials)
 }
 
 // CheckNameIsUncontested takes the result of ListDisplaced for a name without a holder.

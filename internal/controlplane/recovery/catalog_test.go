@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -48,64 +47,5 @@ func TestNoClockDecidesBetweenUnrelatedHoldersOfAName(t *testing.T) {
 
 		mergeEntries(api.CatalogEntry{Allocation: api.Allocation{ID: first.ID}, IsDeleted: true})
 		require.Equal(t, second.ID, s.GetAllocation("film").ID)
-	}
-}
-
-func TestAdoptionOfAContestedNameIsRecoveredFromItsLink(t *testing.T) {
-	s := statetest.NewStateWithRemovedMember(t, 0)
-	first := api.CatalogEntry{Allocation: api.Allocation{ID: statetest.MakeAllocationID(10), Name: "film"}}
-	second, adopted := first, first
-	second.ID.Serial, adopted.OverruledSerials = 11, []uint64{11}
-	for _, entry := range []api.CatalogEntry{first, second, adopted, first, second} {
-		statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { MergeCatalogEntry(pending, entry) })
-	}
-	record, err := LookUpName(s, "film")
-	require.NoError(t, err)
-	require.Equal(t, first.ID, record.ID)
-}
-
-func TestLatestAdoptionAmongThreeClaimantsIsRecoveredInAnyOrder(t *testing.T) {
-	makeEntry := func(serial, predecessorSerial uint64, overruledSerials ...uint64) api.CatalogEntry {
-		allocation := api.Allocation{ID: statetest.MakeAllocationID(serial), Name: "film", PredecessorSerial: predecessorSerial}
-		return api.CatalogEntry{Allocation: allocation, OverruledSerials: overruledSerials}
-	}
-	for name, testCase := range map[string]struct {
-		adoptions      []api.CatalogEntry
-		expectedSerial uint64
-	}{
-		"one adoption":          {[]api.CatalogEntry{makeEntry(11, 0, 10, 12)}, 11},
-		"adopted predecessor":   {[]api.CatalogEntry{makeEntry(10, 0, 11, 12)}, 10},
-		"second adoption":       {[]api.CatalogEntry{makeEntry(10, 0, 11), makeEntry(11, 0, 10, 11, 12)}, 11},
-		"unknown claimant":      {[]api.CatalogEntry{makeEntry(11, 0, 10)}, 0},
-		"conflicting adoptions": {[]api.CatalogEntry{makeEntry(10, 0, 11, 12), makeEntry(11, 0, 10, 12)}, 0},
-	} {
-		entries := append([]api.CatalogEntry{makeEntry(10, 0), makeEntry(11, 0), makeEntry(12, 10)}, testCase.adoptions...)
-		for seed := range uint64(100) {
-			s := statetest.NewStateWithRemovedMember(t, 0)
-			for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(len(entries)) {
-				statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { MergeCatalogEntry(pending, entries[index]) })
-			}
-			record, err := LookUpName(s, "film")
-			if testCase.expectedSerial == 0 {
-				require.ErrorIs(t, err, api.ErrUnavailable, "%s, seed %d", name, seed)
-				continue
-			}
-			require.NoError(t, err, "%s, seed %d", name, seed)
-			require.Equal(t, testCase.expectedSerial, record.ID.Serial, "%s, seed %d", name, seed)
-		}
-	}
-}
-
-func TestLatestNameOfAnAdoptedAllocationIsRecoveredInAnyOrder(t *testing.T) {
-	id := statetest.MakeAllocationID(10)
-	names := []string{"film", "film-old", "archive"}
-	for seed := range uint64(20) {
-		s := statetest.NewStateWithRemovedMember(t, 0)
-		for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(len(names)) {
-			entry := api.CatalogEntry{Allocation: api.Allocation{ID: id, Name: names[index]}, AdoptionCount: uint64(index)}
-			statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { MergeCatalogEntry(pending, entry) })
-		}
-		require.Equal(t, "archive", s.GetAllocationByID(id).Name, "seed %d", seed)
-		require.Nil(t, s.GetAllocation("film"), "seed %d", seed)
 	}
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -18,23 +19,19 @@ func mergeReductionCount(t *state.Transaction, id string, recordedCount uint64) 
 		return
 	}
 	updated := *stored
-	updated.WithdrawnGrants = slices.Concat(stored.WithdrawnGrants, stored.Grants, stored.PrefixGrants)
-	updated.WithdrawnRoles, updated.PrefixGrants, updated.Roles = slices.Concat(stored.WithdrawnRoles, stored.Roles), nil, nil
+	updated.WithdrawnGrants = slices.Concat(stored.WithdrawnGrants, stored.Grants)
 	updated.Grants, updated.History, updated.ReductionCount = []api.Grant{}, false, recordedCount
 	t.Keys.PutUnchanged(id, updated)
 }
 
 func listWithdrawnGrantFindings(s *state.State) (findings []api.Finding) {
 	s.Keys.Ascend(func(record *state.KeyRecord) bool {
-		if len(record.WithdrawnGrants)+len(record.WithdrawnRoles) == 0 {
+		if len(record.WithdrawnGrants) == 0 {
 			return true
 		}
 		var grants []string
 		for _, grant := range record.WithdrawnGrants {
-			grants = append(grants, api.FormatGrant(grant))
-		}
-		for _, role := range record.WithdrawnRoles {
-			grants = append(grants, "role:"+role.Name)
+			grants = append(grants, fmt.Sprintf("%s:%s", grant.Name, grant.Access))
 		}
 		findings = append(findings, api.Finding{
 			Kind: findingGrantsWithdrawn, Severity: api.HealthHealthy, Subject: "access key " + record.ID,

@@ -44,16 +44,7 @@ func isLaterKey(record, stored *state.KeyRecord) bool {
 }
 
 func mergeRevokedKey(t *state.Transaction, id string) {
-	isValidID := security.IsAccessKeyID(id) || security.IsRoleID(id)
-	if stored := cmp.Or(t.Keys.Get(id), &state.KeyRecord{Key: api.Key{ID: id}}); !stored.IsRevoked && isValidID {
+	if stored := cmp.Or(t.Keys.Get(id), &state.KeyRecord{Key: api.Key{ID: id}}); !stored.IsRevoked && security.IsAccessKeyID(id) {
 		t.RevokeKey(stored)
 	}
-}
-
-// CheckKeyCanBeRefused precedes the answer that a key is unknown or revoked. A lost change may have created one that has no record.
-func CheckKeyCanBeRefused(s *state.State, id string) error {
-	if s.GetKeyRecord(id) != nil || !security.IsAccessKeyID(id) {
-		return nil
-	}
-	return DenyKey.CheckState(s)
 }

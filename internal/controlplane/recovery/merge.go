@@ -38,7 +38,6 @@ func mergePosition(t *state.Transaction, progress api.Progress) (hasBegun bool) 
 
 // MergeRevocations reports false if the transaction is full, and must then be repeated.
 func MergeRevocations(t *state.Transaction, revocations *api.Revocations) (isMerged bool) {
-	revokeProvisionalKeys(t, revocations)
 	for id := range revocations.Keys {
 		if t.ByteCount >= state.MaxBatchBytes {
 			return false

@@ -43,31 +43,6 @@ func mergeOrigin(t *state.Transaction, from security.Peer, submission *api.Recor
 	for _, gateway := range slices.Collect(t.Gateways.Scan(t.Base.Gateways)) {
 		t.Gateways.Remove(gateway.ID)
 	}
-	t.Header.Origin, t.Header.ProvisionalKeys = progress.Origin, listProvisionalKeys(t)
+	t.Header.Origin = progress.Origin
 	return nil
-}
-
-// listProvisionalKeys returns nil if the state has only the admin key of the controllers' secrets.
-func listProvisionalKeys(t *state.Transaction) []string {
-	ids := slices.Collect(maps.Keys(t.Keys.Pending))
-	t.Base.Keys.Ascend(func(record *state.KeyRecord) bool {
-		ids = append(ids, record.ID)
-		return true
-	})
-	if ids = slices.Compact(slices.Sorted(slices.Values(ids))); len(ids) <= 1 {
-		return nil
-	}
-	return ids
-}
-
-// revokeProvisionalKeys revokes all that an empty state has issued, if a node shows that the first admin key had been revoked.
-// Once the state is verified, the nodes can also have revocations that are later than those keys.
-func revokeProvisionalKeys(t *state.Transaction, revocations *api.Revocations) {
-	isRevoked := func(id string) bool { return revocations.Keys[id] }
-	if !slices.ContainsFunc(t.Header.ProvisionalKeys, isRevoked) || UseKeys.CheckTransaction(t) == nil {
-		return
-	}
-	for _, id := range t.Header.ProvisionalKeys {
-		mergeRevokedKey(t, id)
-	}
 }

@@ -10,7 +10,7 @@ import (
 type Phase uint8
 
 const (
-	// PhaseUnverified follows each start of the controllers, and each proof of a lost change, until CountRequiredVerifiers have called.
+	// PhaseUnverified follows each start of the controllers, and each proof of a lost change, until DataCount nodes have called.
 	PhaseUnverified Phase = iota
 	// PhaseCollecting lasts while the nodes that a recovery has not heard could be the only holders of a write.
 	PhaseCollecting
@@ -44,8 +44,8 @@ const (
 	DenyName
 	// RaiseVersion relies on knowing every process.
 	RaiseVersion
-	// DenyKey answers that an access key without any record is unknown.
-	DenyKey
+	// ChangeGrants changes a key's grants. A recovery keeps one whole record, so the state must have the latest.
+	ChangeGrants
 )
 
 // phases has the operations that each phase permits, and the cause of its refusals.
@@ -54,17 +54,17 @@ var phases = [...]struct {
 	cause     string
 }{
 	PhaseUnverified: {0, "the controllers wait for nodes to verify that their state is current"},
-	PhaseCollecting: {UseKeys | DenyKey | UseGroups | ReplaceLaterMap, "the controllers are recovering their state from the nodes"},
+	PhaseCollecting: {UseKeys | UseGroups | ReplaceLaterMap, "the controllers are recovering their state from the nodes"},
 	PhaseIncomplete: {
-		UseKeys | DenyKey | UseGroups | ReplaceLaterMap | ReplaceCertificate,
+		UseKeys | UseGroups | ReplaceLaterMap | ReplaceCertificate,
 		"the nodes that have not called since the controllers started may have further allocations",
 	},
 	PhaseConfirming: {
-		UseKeys | DenyKey | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk,
+		UseKeys | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk | ChangeGrants,
 		"the controllers have heard too few members of some group, which may have further allocations",
 	},
 	PhaseNew: {
-		UseKeys | UseGroups | ReplaceCertificate | ReplaceDisk | AssumeAbsence,
+		UseKeys | UseGroups | ReplaceCertificate | ReplaceDisk | AssumeAbsence | ChangeGrants,
 		"too few nodes have registered with the controllers, and an allocation needs 10",
 	},
 	PhaseCurrent: {permitted: ^Operation(0)},

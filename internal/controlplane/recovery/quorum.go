@@ -13,9 +13,11 @@ import (
 // Every other node is unreported, however long it has been down, and also if it runs on another disk.
 
 const (
-	// MaxUnreportedNodes and MaxForgetfulRecorders together are fewer than a write quorum, so a heard node has each acknowledged write.
-	// It is also below a read quorum, so a heard node knows of everything that is still readable, however many disks are lost or old.
-	MaxUnreportedNodes = cluster.WriteQuorum - MaxForgetfulRecorders - 1
+	// MaxUnreportedNodes cannot serve a read by themselves. So a heard node knows of everything that is still readable, however many
+	// of the other disks are lost or old.
+	MaxUnreportedNodes = cluster.DataCount - 1
+	// unreportedNodeDivisor gives the share of a large cluster that a verification may leave unreported.
+	unreportedNodeDivisor = 4
 	// maxIDLeap leaves 32 bits room for over 1,000 leaps.
 	maxIDLeap = 2_000_000
 )
@@ -53,6 +55,30 @@ func countLostNodes(s *state.State) int {
 	return s.Header.LostNodes.RemovedCount + countLostUnlistedNodes(s)
 }
 
+// CountRequiredVerifiers returns how many nodes it takes to verify the state, or to know its revocations.
+func CountRequiredVerifiers(s *state.State) int { return min(cluster.DataCount, countExpectedNodes(s)) }
+
+// CountToleratedUnreportedNodes returns the most nodes that a verification may leave unreported, if it has heard each group.
+func CountToleratedUnreportedNodes(s *state.State) int {
+	return max(cluster.WriteQuorum-1, countExpectedNodes(s)/unreportedNodeDivisor)
+}
+
+// CountRequiredRecorders returns how many nodes must store a change, so that one of them is heard before ChangeGrants is permitted.
+// In a small cluster, a majority includes one of the verifiers.
+func CountRequiredRecorders(s *state.State) int {
+	nodeCount := countExpectedNodes(s)
+	return min(CountToleratedUnreportedNodes(s)+1, nodeCount/2+1, nodeCount)
+}
+
+// CountGroupRecorders returns how many nodes must store a new group, so that a verification hears two, of which one may have
+// an old disk. It is 0 if too few nodes exist for more than MaxUnreportedNodes to be unreported: a write quorum then suffices.
+func CountGroupRecorders(s *state.State) int {
+	if countExpectedNodes(s)-CountRequiredVerifiers(s) <= MaxUnreportedNodes {
+		return 0
+	}
+	return CountToleratedUnreportedNodes(s) + 2
+}
+
 // isLatestDisk reports whether the state knows of no disk that the node has registered after that of diskID.
 func isLatestDisk(s *state.State, id cluster.NodeID, diskID uint64) bool {
 	return s.Disks[id] == nil || s.Disks[id].DiskID == diskID
@@ -73,7 +99,7 @@ func countHeardNodes(s *state.State) (heardCount int) {
 	return heardCount
 }
 
-// hasRecoveryQuorum reports whether a heard node knows of each acknowledged write.
+// hasRecoveryQuorum reports whether a heard node knows of each write that can still be read.
 func hasRecoveryQuorum(s *state.State) bool {
 	return countExpectedNodes(s)-countHeardNodes(s) <= MaxUnreportedNodes
 }
@@ -139,6 +165,6 @@ func skipIDsOfLostNodes(t *state.Transaction) {
 // endWait drops what only counts while the state is not current.
 func endWait(h *state.Header) {
 	if !h.Recovery.IsActive && !h.IsIncomplete {
-		h.ProvisionalProofs, h.ProvisionalKeys, h.LostNodes = nil, nil, state.LostNodes{}
+		h.ProvisionalProofs, h.LostNodes = nil, state.LostNodes{}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // After a start of the controllers, nothing is issued or answered that a lost change could contradict. Nodes lift that in two steps.
-// The state is verified once over half of them have not contradicted it: processes can then register, and known names resolve.
+// The state is verified once DataCount of them have not contradicted it: processes can then register, and known names resolve.
 // It is complete once the nodes that have not submitted their records cannot be the only ones to know of an acknowledged write. Only
 // then does it deny a name or issue an ID. A position alone would not do: a new name reaches its members before any map with it.
 

@@ -82,7 +82,7 @@ func TestRecordFromAfterASerialLeapOfTheLostBranchIsUnconfirmed(t *testing.T) {
 
 func TestRegisteredEmptyDisksAreNotAwaited(t *testing.T) {
 	const heardCount, emptyCount = 6, 7
-	for absentCount, expected := range map[int]bool{0: true, 4: true, 5: false} {
+	for absentCount, expected := range map[int]bool{0: true, cluster.DataCount - 1: true, cluster.DataCount: false} {
 		s, shown := state.NewState(), new(Verifiers)
 		s.StartTerm = 1
 		for index := range heardCount + emptyCount + absentCount {

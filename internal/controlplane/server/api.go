@@ -46,7 +46,6 @@ const (
 func (c *controller) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	addRoute(c, mux, api.JoinEndpoint, anonymous, leaderOnly, c.joinCluster)
-	addRoute(c, mux, api.ReportStartFailureEndpoint, anonymous|nodes, leaderOnly, c.recordStartFailure)
 	addRoute(c, mux, api.ConfirmCertificateEndpoint, nodes|gateways, linearizable, c.confirmCertificate)
 	addRoute(c, mux, api.RegisterNodeEndpoint, nodes, leaderOnly, c.registerNode)
 	addRoute(c, mux, api.ReportPositionEndpoint, nodes, leaderOnly, c.recordPosition)
@@ -65,18 +64,14 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)
 	addRoute(c, mux, api.UpdateGrantsEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.updateGrants))
 	addRoute(c, mux, api.RevokeKeyEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.revokeKey))
-	addRoute(c, mux, api.CreateRoleEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.createRole))
-	addRoute(c, mux, api.UpdateRoleEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.updateRole))
-	addRoute(c, mux, api.DeleteRoleEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.deleteRole))
-	addRoute(c, mux, api.ListRolesEndpoint, admins, linearizable, c.listRoles)
 	addRoute(c, mux, api.ListNodesEndpoint, admins, leaderOnly, c.listNodes)
 	addRoute(c, mux, api.UsageEndpoint, admins|users, leaderOnly, c.listUsage)
 	addRoute(c, mux, api.DrainNodeEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.drainNode))
 	addRoute(c, mux, api.RemoveNodeEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.removeNode))
 	addRoute(c, mux, api.ListGatewaysEndpoint, admins, linearizable, c.listGateways)
-	addRoute(c, mux, api.RemoveGatewayEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.removeGateway))
+	addRoute(c, mux, api.RemoveGatewayEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.removeGateway))
 	addRoute(c, mux, api.RepairStatusEndpoint, admins, leaderOnly, newQueryHandler(c.health.GetRepairStatus))
-	addRoute(c, mux, api.PauseRepairEndpoint, admins, leaderOnly, addSyncRound(c, recorderQuorum, c.setRepairPaused))
+	addRoute(c, mux, api.PauseRepairEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.setRepairPaused))
 	addRoute(c, mux, api.StartScrubEndpoint, admins, leaderOnly, c.startScrub)
 	addRoute(c, mux, api.StatusEndpoint, admins, leaderOnly, newQueryHandler(c.health.GetStatus))
 	addRoute(c, mux, api.WaitForRepairEndpoint, admins, leaderOnly, newQueryHandler(c.health.WaitForRepair))
@@ -106,7 +101,6 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint ap
 	mux.HandleFunc("POST "+endpoint.Path, func(w http.ResponseWriter, r *http.Request) {
 		from, err := c.admitRequest(r, allowed, level)
 		if err != nil {
-			c.recordRefusal(r, from, err)
 			api.WriteError(w, err)
 			return
 		}

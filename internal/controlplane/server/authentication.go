@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
-	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
@@ -44,15 +42,9 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 		}
 		return caller{Peer: peer, kind: gateways}, nil
 	case security.RoleAccessKey:
-		// The phase is read first, because a recovery may add the key and end between the two reads.
-		phaseErr := c.checkKeyCanBeRefused(peer.Name)
-		key := etcdmember.ReadState(c.mirror, func(s *state.State) *api.Key { return c.findEffectiveKey(s, peer.Name) })
+		key := etcdmember.ReadState(c.mirror, func(s *state.State) *api.Key { return s.GetKey(peer.Name) })
 		if key == nil || !api.IsKeyHolder(key, peer) {
-			refusal := api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
-			return caller{}, cmp.Or[error](phaseErr, refusal)
-		}
-		if key.IsExpired() {
-			return caller{}, api.NewError(api.ErrPermission, "%v", &api.ExpiredKeyError{Key: key})
+			return caller{}, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
 		}
 		if key.Admin {
 			return caller{Peer: peer, kind: admins, key: key}, nil
@@ -61,10 +53,6 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 	default:
 		return caller{Peer: peer, kind: anonymous}, nil
 	}
-}
-
-func (c *controller) checkKeyCanBeRefused(id string) error {
-	return etcdmember.ReadState(c.mirror, func(s *state.State) error { return recovery.CheckKeyCanBeRefused(s, id) })
 }
 
 func (c *controller) checkNotReplaced(peer security.Peer) error {

@@ -15,7 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-func (c *controller) encodeBackup(ctx context.Context, _ caller, _ *api.Empty) (*[]byte, error) {
+func (c *controller) encodeBackup(ctx context.Context, from caller, _ *api.Empty) (*[]byte, error) {
 	// A backup of a state that may be incomplete could replace a good one.
 	if err := etcdmember.ReadState(c.mirror, recovery.AssumeAbsence.CheckState); err != nil {
 		return nil, err
@@ -36,5 +36,7 @@ func (c *controller) encodeBackup(ctx context.Context, _ caller, _ *api.Empty) (
 	if err := errors.Join(json.NewEncoder(compressor).Encode(content), compressor.Close()); err != nil {
 		return nil, err
 	}
+	// The backup has every key's secret.
+	c.logger.Info(api.AuditMessage, "action", api.BackupEndpoint.Path, "caller", from.key.ID, "caller_name", from.key.Name)
 	return new(buffer.Bytes()), nil
 }

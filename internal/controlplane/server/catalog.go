@@ -63,11 +63,7 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 	}
 	// A user learns only that its own allocation is gone, and nothing about other names.
 	if from.kind == users && !slices.ContainsFunc(from.key.Grants, func(grant api.Grant) bool { return grant.Name == *name }) {
-		if api.HasGrantOnName(from.key, *name) {
-			return nil, api.NewError(api.ErrPermission, "%s has grants only on prefixes of allocation %q, and those work only through S3",
-				api.DescribeKey(from.key), *name)
-		}
-		return nil, api.NewError(api.ErrPermission, "allocation %.80q does not exist, or %s has no grant on it", *name, api.DescribeKey(from.key))
+		return nil, api.NewError(api.ErrPermission, "allocation %.80q does not exist, or access key %s has no grant on it", *name, from.Name)
 	}
 	return nil, api.NewError(api.ErrNotFound, "allocation %.80q", *name)
 }
@@ -91,18 +87,16 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	}
 	var key *api.Key
 	if query.VisibleTo != "" {
-		key = c.findEffectiveKey(s, query.VisibleTo)
+		key = s.GetKey(query.VisibleTo)
 		if key == nil {
 			return nil, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked", query.VisibleTo)
 		}
 	}
-	getName := func(allocation api.Allocation) string { return allocation.Name }
-	return collectPage(from.scanAllocations(s, query, key), query.Limit, getName), nil
+	return collectPage(scanAllocations(s, query, key), query.Limit, func(allocation api.Allocation) string { return allocation.Name }), nil
 }
 
 // scanAllocations iterates over the matches of query that key, if not nil, may read. Only the listing of one group has data allocations.
-// A grant on a prefix counts only for a gateway, because it works only through S3.
-func (from caller) scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) iter.Seq[api.Allocation] {
+func scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) iter.Seq[api.Allocation] {
 	return func(yield func(api.Allocation) bool) {
 		visit := func(record *state.AllocationRecord) bool {
 			isMatch := record.Name > query.After && strings.HasPrefix(record.Name, query.Prefix) &&
@@ -112,11 +106,7 @@ func (from caller) scanAllocations(s *state.State, query *api.AllocationQuery, k
 		var subset []*state.AllocationRecord
 		switch {
 		case key != nil && !key.Admin:
-			grants := key.Grants
-			if from.kind == gateways {
-				grants = slices.Concat(grants, key.PrefixGrants)
-			}
-			for _, grant := range grants {
+			for _, grant := range key.Grants {
 				if record := s.GetAllocationByID(grant.Allocation); record != nil {
 					subset = append(subset, record)
 				}
@@ -128,7 +118,7 @@ func (from caller) scanAllocations(s *state.State, query *api.AllocationQuery, k
 			s.Allocations.AscendRange(state.NewAllocationPivot(max(query.After, query.Prefix)), state.NewAllocationPivot(query.Prefix+"\xff"), visit)
 		}
 		slices.SortFunc(subset, func(a, b *state.AllocationRecord) int { return strings.Compare(a.Name, b.Name) })
-		slices.Values(slices.Compact(subset))(visit)
+		slices.Values(subset)(visit)
 	}
 }
 

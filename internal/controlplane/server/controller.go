@@ -52,8 +52,6 @@ type controller struct {
 	verifiers     recovery.Verifiers
 	recoveryTimer recoveryTimer
 	syncRounds    syncRounds
-	// watchCount counts the held polls of clients.
-	watchCount atomic.Int64
 	// trustedKeyID is that of Config.
 	trustedKeyID string
 	// replaceAfter is that of Config.
@@ -89,9 +87,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	credentials, err := secrets.Authority.IssueCredentials(security.RoleController, 0, config.Name)
 	if err != nil {
-		return err
-	}
-	if config.RecordCipher, err = secrets.Authority.NewRecordCipher(); err != nil {
 		return err
 	}
 	return etcdmember.Run(ctx, config.Config, credentials,

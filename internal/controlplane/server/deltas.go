@@ -1,9 +1,12 @@
 package server
 
 import (
+	"context"
 	"maps"
 	"slices"
-	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -15,96 +18,45 @@ func buildDelta(s *state.State, from caller, request *api.MapRequest) *api.MapDe
 	delta := &api.MapDelta{Branch: s.Header.Branch, Revision: s.Revision, ChangeSerial: s.Header.ChangeSerial}
 	// A node gets a map only once the state has everything that the node has.
 	delta.IsRecovering = s.Header.Recovery.IsActive && from.kind != nodes
-	isIncluded := s.IncludesPosition(request.GetPosition())
-	if request.NeedsFullMap || !isIncluded {
+	if request.NeedsFullMap || !s.IncludesPosition(request.GetPosition()) {
 		delta.Replaces = new(request.GetPosition())
 	}
 	// A restore from a backup reuses revisions.
-	isInLog := isIncluded && request.Revision >= s.Changes.StartRevision && request.ChangeSerial >= s.Header.GetRecoverySerial()
-	if !isInLog || (request.NeedsFullMap && !request.HasCaches) {
+	if delta.Replaces != nil || request.Revision < s.Changes.StartRevision || request.ChangeSerial < s.Header.GetRecoverySerial() {
 		delta.ClearCaches = true
-		addFullMap(s, delta, from, request.Subscription)
+		addFullMap(s, delta, from)
 		return delta
 	}
-	changes, isFollowed := s.Changes.ListAfter(request.Revision), newGroupFilter(request.Subscription)
+	changes := s.Changes.ListAfter(request.Revision)
 	addInvalidations(delta, from, changes)
-	// The loaded part of the log lacks deletions, earlier headers, and the groups that a node has left.
-	precedesLoad := request.Revision < s.Changes.LoadRevision
-	delta.ExpiresNames = precedesLoad && request.ChangeSerial < s.Header.NameRemovalSerial
-	// Only a full map can drop a group.
-	isDeletion := func(entry state.Change) bool {
-		return entry.Group != 0 && s.Groups[entry.Group] == nil && isFollowed(entry.Group)
-	}
-	switch {
-	case request.NeedsFullMap, delta.ExpiresNames, from.kind == nodes && precedesLoad:
-		addFullMap(s, delta, from, request.Subscription)
-	case from.kind == nodes:
+	if from.kind == nodes {
+		if slices.ContainsFunc(changes, func(entry state.Change) bool { return entry.IsMaintenance }) {
+			delta.Maintenance = new(s.Header.Maintenance)
+		}
 		addChangesForNode(s, delta, from, changes)
-	case slices.ContainsFunc(changes, isDeletion):
-		addFullMap(s, delta, from, request.Subscription)
-	default:
-		addChangesForClient(s, delta, request.Subscription, changes)
+	} else if slices.ContainsFunc(changes, func(entry state.Change) bool { return entry.Group != 0 && s.Groups[entry.Group] == nil }) {
+		// Only a full map can drop a group.
+		addFullMap(s, delta, from)
+		return delta
 	}
-	if !delta.IsFull {
-		addSharedChanges(s, delta, from, changes)
+	for _, entry := range changes {
+		switch {
+		case entry.IsClusterVersion:
+			delta.ClusterVersion = s.Header.ClusterVersion
+		case entry.Gateway != 0 && !delta.IsFull:
+			delta.Gateways = append(delta.Gateways, *s.Gateways[entry.Gateway])
+		case entry.ReplacedKey != nil && !delta.IsFull:
+			delta.ReplacedKeys = append(delta.ReplacedKeys, entry.ReplacedKey)
+		case entry.Node != 0 && from.kind != nodes:
+			delta.Nodes = append(delta.Nodes, s.Nodes[entry.Node])
+		case entry.Group != 0 && from.kind != nodes:
+			delta.Groups = append(delta.Groups, s.Groups[entry.Group])
+		}
 	}
 	return delta
 }
 
-// newGroupFilter returns whether the client's map covers a group. subscription may be nil.
-func newGroupFilter(subscription *api.Subscription) func(cluster.GroupID) bool {
-	return func(id cluster.GroupID) bool { return subscription == nil || slices.Contains(subscription.Groups, id) }
-}
-
-// addSharedChanges adds those that do not depend on the caller's groups.
-func addSharedChanges(s *state.State, delta *api.MapDelta, from caller, changes []state.Change) {
-	for _, entry := range changes {
-		switch {
-		case entry.IsMaintenance && from.kind == nodes:
-			delta.Maintenance = new(s.Header.Maintenance)
-		case entry.IsClusterVersion:
-			delta.ClusterVersion = s.Header.ClusterVersion
-		case entry.Gateway != 0:
-			delta.Gateways = append(delta.Gateways, *s.Gateways[entry.Gateway])
-		case entry.ReplacedKey != nil:
-			delta.ReplacedKeys = append(delta.ReplacedKeys, entry.ReplacedKey)
-		}
-	}
-}
-
-func addChangesForClient(s *state.State, delta *api.MapDelta, subscription *api.Subscription, changes []state.Change) {
-	var nodeIDs []cluster.NodeID
-	var groupIDs []cluster.GroupID
-	isFollowed := newGroupFilter(subscription)
-	for _, entry := range changes {
-		hasNode := func(id cluster.GroupID) bool { return s.GroupsByNode[entry.Node][id] != nil }
-		if entry.Group != 0 && isFollowed(entry.Group) {
-			groupIDs = append(groupIDs, entry.Group)
-		} else if entry.Node != 0 && (subscription == nil || slices.ContainsFunc(subscription.Groups, hasNode)) {
-			nodeIDs = append(nodeIDs, entry.Node)
-		}
-	}
-	if subscription != nil {
-		groupIDs = append(groupIDs, subscription.NewGroups...)
-	}
-	addRecords(s, delta, groupIDs, nodeIDs)
-}
-
-// addRecords adds each of the groups that exists, with its nodes, and each of nodeIDs. It sorts both arguments.
-func addRecords(s *state.State, delta *api.MapDelta, groupIDs []cluster.GroupID, nodeIDs []cluster.NodeID) {
-	slices.Sort(groupIDs)
-	for _, id := range slices.Compact(groupIDs) {
-		if group := s.Groups[id]; group != nil {
-			delta.Groups, nodeIDs = append(delta.Groups, group), append(nodeIDs, group.GetNodes()...)
-		}
-	}
-	slices.Sort(nodeIDs)
-	for _, id := range slices.Compact(nodeIDs) {
-		delta.Nodes = append(delta.Nodes, s.Nodes[id])
-	}
-}
-
-func addFullMap(s *state.State, delta *api.MapDelta, from caller, subscription *api.Subscription) {
+func addFullMap(s *state.State, delta *api.MapDelta, from caller) {
 	delta.IsFull, delta.ClusterVersion = true, s.Header.ClusterVersion
 	for _, gateway := range s.Gateways {
 		delta.Gateways = append(delta.Gateways, *gateway)
@@ -112,38 +64,31 @@ func addFullMap(s *state.State, delta *api.MapDelta, from caller, subscription *
 	for key := range s.ReplacedKeys {
 		delta.ReplacedKeys = append(delta.ReplacedKeys, []byte(key))
 	}
-	switch {
-	case from.kind == nodes:
+	if from.kind == nodes {
 		delta.Maintenance = new(s.Header.Maintenance)
 		delta.Nodes = slices.Collect(maps.Values(s.GetPeers(cluster.NodeID(from.ID))))
 		delta.Groups = slices.Collect(maps.Values(s.GroupsByNode[cluster.NodeID(from.ID)]))
-	case subscription != nil:
-		addRecords(s, delta, slices.Concat(subscription.Groups, subscription.NewGroups), nil)
-	default:
-		delta.Nodes, delta.Groups = slices.Collect(maps.Values(s.Nodes)), slices.Collect(maps.Values(s.Groups))
+		return
 	}
+	delta.Nodes, delta.Groups = slices.Collect(maps.Values(s.Nodes)), slices.Collect(maps.Values(s.Groups))
 }
 
 // addChangesForNode resends the node's small map when one of its groups changes, which also drops groups that it has left.
-// A new group only adds to the map, except in a recovery, which may have to withhold it.
 func addChangesForNode(s *state.State, delta *api.MapDelta, from caller, changes []state.Change) {
-	var nodeIDs []cluster.NodeID
-	var groupIDs []cluster.GroupID
 	id := cluster.NodeID(from.ID)
-	getPeers := sync.OnceValue(func() map[cluster.NodeID]*cluster.Node { return s.GetPeers(id) })
+	if slices.ContainsFunc(changes, func(entry state.Change) bool { return slices.Contains(entry.GroupNodes, id) }) {
+		addFullMap(s, delta, from)
+		return
+	}
+	if !slices.ContainsFunc(changes, func(entry state.Change) bool { return entry.Node != 0 }) {
+		return
+	}
+	peers := s.GetPeers(id)
 	for _, entry := range changes {
-		switch {
-		case entry.Node != 0 && getPeers()[entry.Node] != nil:
-			nodeIDs = append(nodeIDs, entry.Node)
-		case !slices.Contains(entry.GroupNodes, id):
-		case entry.IsNewGroup && !s.Header.Recovery.IsActive:
-			groupIDs = append(groupIDs, entry.Group)
-		default:
-			addFullMap(s, delta, from, nil)
-			return
+		if peer := peers[entry.Node]; peer != nil {
+			delta.Nodes = append(delta.Nodes, peer)
 		}
 	}
-	addRecords(s, delta, groupIDs, nodeIDs)
 }
 
 func addInvalidations(delta *api.MapDelta, from caller, changes []state.Change) {
@@ -151,11 +96,92 @@ func addInvalidations(delta *api.MapDelta, from caller, changes []state.Change) 
 		switch deleted := entry.DeletedAllocation; {
 		case entry.KeyID != "" && from.kind != users:
 			delta.ChangedKeys = append(delta.ChangedKeys, entry.KeyID)
-		case entry.KeyID != "" && (entry.KeyID == from.Name || (from.key != nil && api.IsAffectedByChange(from.key, entry.KeyID))):
+		case entry.KeyID != "" && entry.KeyID == from.Name:
 			// The user may have cached an allocation whose deletion it no longer sees.
 			delta.ClearCaches = true
 		case deleted != nil && from.kind != nodes && (from.kind != users || from.key.Allows(deleted.ID, api.AccessRead)):
 			delta.DeletedAllocations = append(delta.DeletedAllocations, deleted.Name)
 		}
 	}
+}
+
+// buildDelta is state.buildDelta for a caller that may have the map. The mirror must be synchronized if it lacks the caller's position.
+func (c *controller) buildDelta(from caller, request *api.MapRequest, isFinal bool) (*api.MapDelta, error) {
+	c.mirror.Mutex.RLock()
+	defer c.mirror.Mutex.RUnlock()
+	s := c.mirror.State
+	if err := checkPosition(s, from, request.GetPosition()); err != nil {
+		return nil, err
+	}
+	// A recovery can reveal that a registration was accepted on an old record, and then adds the node's groups to its map.
+	if from.kind == nodes && request.Incarnation != 0 {
+		if err := checkIncarnation(from, s.Disks[cluster.NodeID(from.ID)], request.Incarnation); err != nil {
+			return nil, err
+		}
+	}
+	delta := buildDelta(s, from, request)
+	if isFinal || !delta.IsEmpty() {
+		addNodeDelta(s, delta, from)
+	}
+	return delta, nil
+}
+
+func (c *controller) getMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+	c.peers.Refreshes.RecordRefresh(getProcess(from), getConnection(ctx).remoteAddress, request)
+	return c.buildDelta(from, request, true)
+}
+
+func (c *controller) watchMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+	return c.waitForDelta(ctx, from, *request, api.WatchMapEndpoint.Wait)
+}
+
+// waitForDelta returns the first delta that is not empty, or an empty one after timeout or a change of leader.
+func (c *controller) waitForDelta(ctx context.Context, from caller, request api.MapRequest, timeout time.Duration) (*api.MapDelta, error) {
+	expired, leaderChanged := time.After(timeout), c.member.WatchLeader()
+	for isFinal := false; ; {
+		changed := c.mirror.Changed.GetChannel()
+		var roundStarted <-chan struct{}
+		var reportRequests []*api.ReportRequest
+		var requestReleased <-chan time.Time
+		if collector := c.getReportCollector(from); collector != nil {
+			roundStarted = collector.RoundStarted.GetChannel()
+			reportRequests, requestReleased = collector.ListRequests(cluster.NodeID(from.ID), request.ReportRound)
+		}
+		delta, err := c.buildDelta(from, &request, isFinal || len(reportRequests) > 0)
+		if err != nil {
+			return nil, err
+		}
+		delta.ReportRequests = reportRequests
+		if isFinal || !delta.IsEmpty() {
+			return delta, nil
+		}
+		request.SetPosition(delta.GetPosition())
+		select {
+		case <-changed:
+		case <-roundStarted:
+		case <-requestReleased:
+		case <-leaderChanged:
+			isFinal = true
+		case <-expired:
+			isFinal = true
+		case <-ctx.Done():
+			return nil, api.NewError(api.ErrUnavailable, "poll was canceled")
+		}
+	}
+}
+
+// checkPosition keeps a map from a process that has seen a later state.
+func checkPosition(s *state.State, from caller, position api.HistoryPosition) error {
+	if from.kind != nodes {
+		return checkClientPosition(s, position)
+	}
+	return recovery.CheckPosition(s, recovery.Call{Node: cluster.NodeID(from.ID)}, position)
+}
+
+// checkClientPosition makes a client that has seen a later state keep it until the nodes have been heard, since it has no records to offer.
+func checkClientPosition(s *state.State, position api.HistoryPosition) error {
+	if s.IncludesPosition(position) || recovery.ReplaceLaterMap.IsPermitted(s) {
+		return nil
+	}
+	return api.NewError(api.ErrUnavailable, "the controllers lack changes that this client has seen, and wait for the nodes")
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/health"
-	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // createObservedKeys returns the last key once the controllers at indexes have stored a position that includes it.
@@ -26,9 +25,7 @@ func (c *testCluster) createObservedKeys(count int, indexes ...int) (last securi
 	for index := range count {
 		last = c.createKey(api.KeyOptions{Name: fmt.Sprint("editor-", index)})
 	}
-	recordCipher, err := c.secrets.Authority.NewRecordCipher()
-	require.NoError(c.t, err)
-	backup, err := etcdmember.LoadBackup(c.writeBackup(), c.secrets.JoinToken.ClusterID, recordCipher)
+	backup, err := etcdmember.LoadBackup(c.writeBackup(), c.secrets.JoinToken.ClusterID)
 	require.NoError(c.t, err)
 	for _, index := range indexes {
 		waitUntil(c.t, func() bool { return c.readPositions(index).History.Revision >= backup.Revision })
@@ -83,40 +80,6 @@ func TestThirdControllerRejoinsAMajorityThatStartedOnOldDisks(t *testing.T) {
 			c.restartControllersWithout(nil)
 		})
 	}
-}
-
-// The images are copied one after another from running controllers, so the last has entries that its positions do not show.
-func TestControllerWhoseImageIsSlightlyLaterRejoins(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.createObservedKeys(1, 0, 1, 2)
-	last := (c.findLeader() + 1) % len(c.configs)
-	images := []string{t.TempDir(), t.TempDir(), t.TempDir()}
-	copyEtcd := func(index int) {
-		require.NoError(t, os.CopyFS(filepath.Join(images[index], "etcd"), os.DirFS(etcdmember.GetEtcdDirectory(&c.configs[index].Config))))
-	}
-	for index, image := range images {
-		positions := c.readPositions(index)
-		clear(positions.Observed)
-		require.NoError(t, os.WriteFile(filepath.Join(image, etcdmember.PositionsFileName), []byte(state.EncodeRecord(positions)), 0o600))
-		if index != last {
-			copyEtcd(index)
-		}
-	}
-	c.createObservedKeys(20, last)
-	copyEtcd(last)
-	c.stopAllControllers()
-	var majority []int
-	for index, image := range images {
-		if c.configs[index].DataDirectory = image; index != last {
-			c.startController(index)
-			majority = append(majority, index)
-		}
-	}
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
-	later := c.createObservedKeys(40, majority...)
-	c.startController(last)
-	c.connectKey(later, c.addresses[last])
 }
 
 func TestControllerWithADamagedRecordRejoins(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 func TestFencesAreAppliedOnceTheGroupIsHeard(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(24)
+	nodes := c.startNodes(cluster.MemberCount + cluster.DataCount)
 	group := c.fetchGroup(c.createAllocation("film").ID.Group)
 	members, others := splitMembers(nodes, group)
 	moved, removed := members[0], members[9]
@@ -23,7 +23,7 @@ func TestFencesAreAppliedOnceTheGroupIsHeard(t *testing.T) {
 	}
 	c.restartControllersWithout(nodes)
 	moved.address = "moved.invalid:1"
-	c.restartNodes(slices.Concat(members[1:5], others[:9])...)()
+	c.restartNodes(slices.Concat(members[1:5], others[:2])...)()
 	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: removed.name, Force: true}))
 	c.restartNodes(moved)()
 	require.Equal(t, group.Epoch, c.fetchGroup(group.ID).Epoch)

@@ -35,7 +35,6 @@ func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *
 			return nil, err
 		}
 	}
-	isFilling := from.kind == nodes && request.Space.HasGrownFrom(c.health.Overview.GetSpaceReport(cluster.NodeID(from.ID)))
 	c.health.Overview.RecordHeartbeat(getProcess(from), request)
 	// A node whose disk hangs keeps following the map, but its lease ends, so that it is replaced like any node that is down.
 	var renewed health.Lease
@@ -45,8 +44,6 @@ func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *
 	timeout := api.HeartbeatEndpoint.Wait
 	if from.kind == gateways && request.GatewayReport == nil {
 		timeout = health.StartingGatewayWait
-	} else if isFilling {
-		timeout = api.SpaceReportInterval
 	}
 	delta, err := c.waitForDelta(ctx, from, *request, timeout)
 	if ctx.Err() != nil {

@@ -54,7 +54,7 @@ func TestGrantChangesSurviveTwoRecoveriesFromOneImage(t *testing.T) {
 func TestGrantsDoNotChangeWhileAllRecordersOfAChangeMayBeUnreported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(15)
+	nodes := c.startNodes(cluster.DataCount + cluster.WriteQuorum)
 	outdated, recorders := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
 	key := c.createKeyForAllocations("film", "sequel")
 	rollBack := c.copyOnlyController()
@@ -62,6 +62,12 @@ func TestGrantsDoNotChangeWhileAllRecordersOfAChangeMayBeUnreported(t *testing.T
 	require.NoError(t, c.setGrant(key, "film", api.AccessNone))
 	rollBack(recorders...)
 	waitForOutdated := c.restartNodes(outdated...)
+	waitUntil(t, func() bool {
+		for _, err := range c.admin.ScanKeys(t.Context()) {
+			return err == nil
+		}
+		return false
+	})
 	err := c.setGrant(key, "sequel", api.AccessNone)
 	c.restartNodes(recorders...)()
 	waitForOutdated()
@@ -75,7 +81,7 @@ func TestRevocationThatTooFewNodesRecordAppliesAndIsNotAcknowledged(t *testing.T
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes, key := c.startNodes(cluster.MemberCount), c.createKey(api.KeyOptions{})
-	closeNodes(nodes[:4])
+	closeNodes(nodes[:5])
 	require.ErrorIs(t, c.admin.RevokeKey(t.Context(), key.ID), api.ErrOutcomeUnknown)
 	require.ErrorIs(t, getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound)
 	c.restartNodes(nodes[0])()

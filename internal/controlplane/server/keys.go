@@ -2,13 +2,20 @@ package server
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
+
+const maxKeyNameLength = 256
 
 func removeSecret(key api.Key) api.Key {
 	key.Secret = ""
@@ -19,15 +26,19 @@ func (c *controller) createKey(ctx context.Context, _ caller, request *api.KeyCr
 	if err := request.Validate(); err != nil {
 		return nil, api.NewError(api.ErrInvalidArgument, "%v", err)
 	}
+	if len(request.Name) > maxKeyNameLength || strings.ContainsFunc(request.Name, unicode.IsControl) {
+		return nil, api.NewError(api.ErrInvalidArgument, "key name %.80q must have at most %d bytes and no control character",
+			request.Name, maxKeyNameLength)
+	}
 	record := state.NewKeyRecord(request.AccessKey, request.KeyOptions)
-	return etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.Key, error) {
+	return etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (_ api.Key, err error) {
 		if existing := t.Keys.Get(record.ID); existing != nil {
 			if existing.Secret.Equals(record.Secret) {
 				return existing.Key, nil
 			}
 			return api.Key{}, api.NewError(api.ErrAlreadyExists, "access key %s", record.ID)
 		}
-		if err := applyKeyOptions(t, &record.Key, &request.KeyOptions, request.Versions); err != nil {
+		if record.Grants, err = mergeGrants(t, nil, request.Grants, request.Versions); err != nil {
 			return api.Key{}, err
 		}
 		t.Keys.Put(record.ID, record)
@@ -35,29 +46,88 @@ func (c *controller) createKey(ctx context.Context, _ caller, request *api.KeyCr
 	})
 }
 
+// listLiveGrants omits the grants on deleted allocations, and gives the others their allocations' current names.
+func listLiveGrants(t *state.Transaction, key api.Key) []api.Grant {
+	return slices.DeleteFunc(updateGrantNames(t.Base, key).Grants, func(grant api.Grant) bool {
+		// The allocation may have been created earlier in this transaction.
+		named := t.Allocations.Get(grant.Name)
+		isAbsent := t.Base.GetAllocationByID(grant.Allocation) == nil && (named == nil || named.ID != grant.Allocation)
+		// A recovery may still find an allocation of an unconfirmed group.
+		return isAbsent && recovery.CheckGroupIsConfirmed(t.Base, grant.Allocation.Group) == nil
+	})
+}
+
+// mergeGrants applies updates to grants. A changed grant keeps its oldest version.
+func mergeGrants(t *state.Transaction, grants []api.Grant, updates map[string]api.Access, versions api.GrantVersions,
+) ([]api.Grant, error) {
+	grantsByID := map[cluster.AllocationID]api.Grant{}
+	for _, grant := range grants {
+		grantsByID[grant.Allocation] = grant
+	}
+	for name, access := range updates {
+		switch allocation := t.Allocations.Get(name); {
+		case api.IsDataName(name):
+			return nil, api.ValidateAllocationName(name)
+		case access != api.AccessNone && access != api.AccessRead && access != api.AccessWrite:
+			return nil, api.NewError(api.ErrInvalidArgument, "access to %.80q is %.40q, expected none, read or write", name, access)
+		case allocation == nil:
+			// This also holds for a removal, because a mistyped name would leave the intended grant in force.
+			return nil, api.NewError(api.ErrNotFound, "allocation %.80q", name)
+		case access == api.AccessNone:
+			delete(grantsByID, allocation.ID)
+		default:
+			grant := api.Grant{Name: name, Allocation: allocation.ID, Access: access, OldestVersion: versions[name]}
+			if previous, isFound := grantsByID[allocation.ID]; isFound {
+				grant.OldestVersion = previous.OldestVersion
+			}
+			grantsByID[allocation.ID] = grant
+		}
+	}
+	merged := slices.AppendSeq(make([]api.Grant, 0, len(grantsByID)), maps.Values(grantsByID))
+	if len(merged) > api.MaxGrantCount {
+		return nil, api.NewError(api.ErrInvalidArgument, "key would have %d grants, and the limit is %d", len(merged), api.MaxGrantCount)
+	}
+	slices.SortFunc(merged, func(a, b api.Grant) int { return a.Allocation.Compare(b.Allocation) })
+	return merged, nil
+}
+
 func (c *controller) updateGrants(ctx context.Context, _ caller, request *api.GrantUpdate) (*api.Key, error) {
 	return etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.Key, error) { return updateGrants(t, request) })
 }
 
-func updateGrants(t *state.Transaction, request *api.GrantUpdate) (api.Key, error) {
-	if err := recovery.UseKeys.CheckTransaction(t); err != nil {
+func updateGrants(t *state.Transaction, request *api.GrantUpdate) (_ api.Key, err error) {
+	if err := recovery.ChangeGrants.CheckTransaction(t); err != nil {
 		return api.Key{}, err
 	}
 	stored := t.Keys.Get(request.KeyID)
-	if stored == nil || stored.IsRevoked || stored.IsRole() {
+	if stored == nil || stored.IsRevoked {
 		return api.Key{}, newKeyNotFoundError(request.KeyID)
 	}
-	return updateRecord(t, stored, request)
+	// Dropping a grant on a deleted allocation is no reduction.
+	previous, updated := stored.Key, *stored
+	previous.Grants = listLiveGrants(t, previous)
+	if updated.Grants, err = mergeGrants(t, previous.Grants, request.Grants, request.Versions); err != nil {
+		return api.Key{}, err
+	}
+	if request.History != nil {
+		updated.History = *request.History
+	}
+	if isAccessReduced(&previous, &updated.Key) {
+		updated.ReductionCount++
+	}
+	updated.WithdrawnGrants = nil
+	t.Keys.Put(updated.ID, updated)
+	return removeSecret(updated.Key), nil
 }
 
 func (c *controller) revokeKey(ctx context.Context, _ caller, id *string) (*api.Empty, error) {
 	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
 		stored := t.Keys.Get(*id)
-		if stored == nil || stored.IsRole() {
+		if stored == nil {
 			return newKeyNotFoundError(*id)
 		}
-		if stored.IsPermanentAdmin() && !t.HasOtherAdmin(*id) {
-			return newLastAdminError(*id)
+		if stored.Admin && !t.HasOtherAdmin(*id) {
+			return api.NewError(api.ErrInvalidArgument, "access key %s is the last admin key; create another first", *id)
 		}
 		t.RevokeKey(stored)
 		return nil
@@ -68,15 +138,8 @@ func (c *controller) getKey(_ context.Context, from caller, id *string) (*api.Ke
 	if from.kind == users && *id != from.Name {
 		return nil, api.NewError(api.ErrPermission, "access key %s may read only itself", from.Name)
 	}
-	// An admin needs its own key to ask for the status.
-	if err := etcdmember.ReadState(c.mirror, recovery.UseKeys.CheckState); err != nil && (from.kind != admins || *id != from.Name) {
-		return nil, err
-	}
-	if err := c.checkKeyCanBeRefused(*id); err != nil {
-		return nil, err
-	}
 	key := etcdmember.ReadState(c.mirror, func(s *state.State) *api.Key {
-		stored := c.findEffectiveKey(s, *id)
+		stored := s.GetKey(*id)
 		if stored == nil {
 			return nil
 		}
@@ -86,14 +149,6 @@ func (c *controller) getKey(_ context.Context, from caller, id *string) (*api.Ke
 		return nil, newKeyNotFoundError(*id)
 	}
 	return new(from.getVisibleKey(*key)), nil
-}
-
-// findEffectiveKey returns nil for an unknown or revoked key. The result may have expired.
-func (c *controller) findEffectiveKey(s *state.State, id string) *api.Key {
-	if stored := s.GetKey(id); stored != nil {
-		return new(s.AddRoleRights(*stored))
-	}
-	return nil
 }
 
 // getVisibleKey keeps the secret only for a gateway, which needs it to verify signatures.
@@ -116,13 +171,6 @@ func (c *controller) listKeys(_ context.Context, from caller, query *api.KeyQuer
 	return etcdmember.ReadState(c.mirror, func(s *state.State) *api.Page[api.Key] {
 		visibleKeys := func(yield func(api.Key) bool) {
 			s.ScanKeys(query.After)(func(key *api.Key) bool {
-				if query.Name != "" && query.Name != key.Name {
-					return true
-				}
-				// A gateway caches the result. An admin sees what is stored.
-				if from.kind == gateways {
-					key = new(s.AddRoleRights(*key))
-				}
 				return yield(from.getVisibleKey(from.addDataGrants(s, removeDeadGrants(s, *key))))
 			})
 		}
@@ -130,10 +178,39 @@ func (c *controller) listKeys(_ context.Context, from caller, query *api.KeyQuer
 	}), nil
 }
 
-func newKeyNotFoundError(id string) error {
-	return api.NewError(api.ErrNotFound, "access key %q is unknown or revoked", security.DescribeKeyID(id))
+// removeDeadGrants leaves out the grants on deleted allocations. They stay stored until the key changes, and permit nothing.
+func removeDeadGrants(s *state.State, key api.Key) api.Key {
+	key.Grants = slices.DeleteFunc(updateGrantNames(s, key).Grants, func(grant api.Grant) bool {
+		return s.GetAllocationByID(grant.Allocation) == nil
+	})
+	return key
 }
 
-func newLastAdminError(id string) error {
-	return api.NewError(api.ErrInvalidArgument, "access key %s is the last admin key without an expiry; create another first", id)
+// updateGrantNames returns key with a copy of its grants. A stored grant keeps its former name after an adoption.
+func updateGrantNames(s *state.State, key api.Key) api.Key {
+	key.Grants = slices.Clone(key.Grants)
+	for index, grant := range key.Grants {
+		if allocation := s.GetAllocationByID(grant.Allocation); allocation != nil {
+			key.Grants[index].Name = allocation.Name
+		}
+	}
+	return key
+}
+
+func newKeyNotFoundError(id string) error {
+	return api.NewError(api.ErrNotFound, "access key %q is unknown or revoked", describeKeyID(id))
+}
+
+// describeKeyID omits text that is no key ID, because it may be a secret that was pasted in place of one.
+func describeKeyID(id string) string {
+	if !security.IsAccessKeyID(id) {
+		return "[malformed ID]"
+	}
+	return id
+}
+
+// isAccessReduced reports whether updated lacks something that previous permits.
+func isAccessReduced(previous, updated *api.Key) bool {
+	isReduced := func(grant api.Grant) bool { return !updated.Allows(grant.Allocation, grant.Access) }
+	return slices.ContainsFunc(previous.Grants, isReduced) || (previous.History && !updated.History)
 }

@@ -56,8 +56,6 @@ func TestNameIsDeniedOnlyOnceItsHoldersAreDeclaredLost(t *testing.T) {
 	}
 	require.ErrorIs(t, getError(c.admin.CreateAllocation(t.Context(), "film")), api.ErrUnavailable)
 	c.declareLost(members[state.MaxReplacedCount])
-	require.Never(t, c.isCurrent, 5*recoveryInterval, recoveryInterval, "5 nodes are unreported")
-	c.declareLost(members[state.MaxReplacedCount+1])
 	waitUntil(t, c.isCurrent)
 }
 
@@ -170,9 +168,6 @@ func TestConfirmedGroupServesWhileOtherNamesWait(t *testing.T) {
 	}
 	require.Never(t, c.isCurrent, 5*recoveryInterval, recoveryInterval)
 	removal.Name = spares[1].name
-	require.NoError(t, c.admin.RemoveNode(t.Context(), removal))
-	require.Never(t, c.isCurrent, 5*recoveryInterval, recoveryInterval, "5 nodes are unreported")
-	removal.Name = spares[2].name
 	require.NoError(t, c.admin.RemoveNode(t.Context(), removal))
 	waitUntil(t, c.isCurrent)
 }

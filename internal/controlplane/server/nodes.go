@@ -53,8 +53,7 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	}
 	// An old state may lack the groups for which the node is indispensable, and a removal is final.
 	if err := etcdmember.ReadState(c.mirror, recovery.AssumeAbsence.CheckState); err != nil {
-		return api.NewError(api.ErrUnavailable, "the controllers have heard too few nodes to know whether a group needs %s. "+
-			"Start the nodes that `ostraka status` names; use --force only if its disk is lost", name)
+		return err
 	}
 	c.mirror.Mutex.RLock()
 	node, err := state.NewTransaction(c.mirror.State, nil).FindNode(name)

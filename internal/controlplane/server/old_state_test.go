@@ -32,9 +32,12 @@ func TestNodeIsNotRemovedOnAStateThatMayLackItsGroups(t *testing.T) {
 func TestNodeIsNotRemovedOnAStateThatOnlyStaleNodesVerified(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(staleVerifierCount + cluster.MemberCount)
-	stale, current := nodes[:staleVerifierCount], nodes[staleVerifierCount:]
-	rollBack := c.copyControllerAndStop(stale, len(current))
+	nodes := c.startNodes(cluster.DataCount + cluster.WriteQuorum + 1)
+	stale, current := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
+	for _, node := range stale {
+		node.Close()
+	}
+	rollBack := c.copyOnlyController()
 	c.createAllocation("film")
 	rollBack(current...)
 	removal := api.RemovalRequest{Name: current[0].name}
@@ -213,11 +216,11 @@ func TestRecoveryKnowsAGatewayThatIsDown(t *testing.T) {
 func TestIncompleteStateRaisesNoEpochOfAnUnreportedGroup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(24)
+	nodes := c.startNodes(cluster.MemberCount + cluster.DataCount)
 	group := c.fetchGroup(c.createAllocation("film").ID.Group)
 	members, others := splitMembers(nodes, group)
 	c.restartControllersWithout(nodes)
-	c.restartNodes(slices.Concat(members[:4], others[:9])...)()
+	c.restartNodes(slices.Concat(members[:4], others[:2])...)()
 	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: members[9].name, Force: true}))
 	require.Equal(t, group.Epoch, c.fetchGroup(group.ID).Epoch)
 

@@ -10,33 +10,19 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
-// staleVerifierCount nodes verify a state without the 10 members of a group.
-const staleVerifierCount = cluster.MemberCount + 2
-
-// copyControllerAndStop is copyOnlyController, and stops the stale nodes on disks that have seen nothing after the copy.
-func (c *testCluster) copyControllerAndStop(stale []*testNode, remainingCount int) (rollBack func(stopped ...*testNode)) {
-	var images []memoryDisk
-	for _, node := range stale {
-		images = append(images, node.disk.copyImage())
-	}
-	rollBack = c.copyOnlyController()
-	for index, node := range stale {
-		node.Close()
-		node.disk = images[index]
-	}
-	waitUntil(c.t, func() bool { return c.countNodesUp() == remainingCount })
-	return rollBack
-}
-
 // The image matches the old state, which stale nodes verify.
 func TestOldDiskThatRegistersOnAnIncompleteStateDoesNotVote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(staleVerifierCount + cluster.MemberCount)
-	stale, members := nodes[:staleVerifierCount], nodes[staleVerifierCount:]
+	nodes := c.startNodes(cluster.DataCount + cluster.MemberCount)
+	stale, members := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
 	old, peers := members[0], members[1:]
+	for _, node := range stale {
+		node.Close()
+	}
+	waitUntil(t, func() bool { return c.countNodesUp() == len(members) })
 	image := old.disk.copyImage()
-	rollBack := c.copyControllerAndStop(stale, len(members))
+	rollBack := c.copyOnlyController()
 	film := c.createAllocation("film")
 	old.advancePosition()
 	require.NoError(t, old.FlushPosition(t.Context()))
@@ -57,9 +43,13 @@ func TestOldDiskThatRegistersOnAnIncompleteStateDoesNotVote(t *testing.T) {
 
 // loseFirstGroup leaves an incomplete state that stale nodes have verified. It lacks the group of film, whose members are stopped.
 func (c *testCluster) loseFirstGroup() (film api.Allocation, members []*testNode) {
-	nodes := c.startNodes(staleVerifierCount + cluster.MemberCount)
-	stale, members := nodes[:staleVerifierCount], nodes[staleVerifierCount:]
-	rollBack := c.copyControllerAndStop(stale, len(members))
+	nodes := c.startNodes(cluster.DataCount + cluster.MemberCount)
+	stale, members := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
+	for _, node := range stale {
+		node.Close()
+	}
+	waitUntil(c.t, func() bool { return c.countNodesUp() == len(members) })
+	rollBack := c.copyOnlyController()
 	film = c.createAllocation("film")
 	for _, member := range members {
 		member.catalog = []api.CatalogEntry{{Allocation: film}}

@@ -73,7 +73,6 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	step := r.timers.BeginStep(view, now)
 	step.Seed, step.Usage = rand.Uint64(), usage
 	r.failedNodes.Store(&step.Failed)
-	r.health.ReplacementDelay.Store(int64(r.timers.GetReplacementDelay(step, now)))
 	if step.ShouldRebalance {
 		step.Full, r.plannedUsage = r.health.Overview.ListFullNodes(), usage
 	}

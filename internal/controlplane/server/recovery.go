@@ -159,7 +159,7 @@ func (c *controller) buildRecoveredMap(from caller, submission *api.RecordSubmis
 			return nil, err
 		}
 	}
-	request := api.MapRequest{NeedsFullMap: true, HasCaches: submission.Running != nil}
+	request := api.MapRequest{NeedsFullMap: true}
 	request.SetPosition(submission.Progress.Position)
 	delta := buildDelta(s, from, &request)
 	addNodeDelta(s, delta, from)

@@ -17,9 +17,7 @@ func (c *controller) listCatalog(_ context.Context, from caller, query *api.Cata
 	var entries []api.CatalogEntry
 	err := etcdmember.ReadState(c.mirror, func(s *state.State) error {
 		for _, record := range s.AllocationsByGroup[query.Group] {
-			entries = append(entries, api.CatalogEntry{
-				Allocation: record.Allocation, OverruledSerials: record.OverruledSerials, AdoptionCount: record.AdoptionCount,
-			})
+			entries = append(entries, api.CatalogEntry{Allocation: record.Allocation})
 		}
 		for id := range s.Tombstones[query.Group] {
 			entries = append(entries, api.CatalogEntry{Allocation: api.Allocation{ID: id}, IsDeleted: true})
@@ -47,28 +45,21 @@ func (c *controller) adoptAllocation(ctx context.Context, _ caller, request *api
 	if err := api.ValidateAllocationName(request.Name); err != nil {
 		return nil, err
 	}
-	group, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (cluster.GroupID, error) {
+	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
 		stored, holder := t.Allocations.Get(request.ProvisionalName), t.Allocations.Get(request.Name)
 		switch {
 		case holder != nil && api.MakeProvisionalName(holder.ID) == request.ProvisionalName:
-			return holder.ID.Group, nil // The request is a repetition.
+			return nil // The request is a repetition.
 		case stored == nil:
-			return 0, api.NewError(api.ErrNotFound, "allocation %.80q", request.ProvisionalName)
+			return api.NewError(api.ErrNotFound, "allocation %.80q", request.ProvisionalName)
 		case !stored.HasProvisionalName():
-			return 0, api.NewError(api.ErrInvalidArgument, "allocation %q has no provisional name, which starts with recovered-", stored.Name)
+			return api.NewError(api.ErrInvalidArgument, "allocation %q has no provisional name, which starts with recovered-", stored.Name)
 		case holder != nil:
-			return 0, api.NewError(api.ErrAlreadyExists, "allocation %q", request.Name)
+			return api.NewError(api.ErrAlreadyExists, "allocation %q", request.Name)
 		}
 		adopted := *stored
-		adopted.AdoptionCount++
 		adopted.PredecessorSerial = t.FindPredecessorSerial(request.Name)
-		// The members already have a contested name, so only this list tells a recovery that the contest was decided.
-		adopted.OverruledSerials = recovery.ListOverruledSerials(adopted.ID, t.ListDisplaced(request.Name))
 		t.RenameAllocation(&adopted, request.Name)
-		return adopted.ID.Group, nil
+		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return &api.Empty{}, c.syncCatalog(ctx, *group)
 }

@@ -87,7 +87,6 @@ func (c *testCluster) hasFinding(kind api.FindingKind) bool {
 }
 
 func (c *testCluster) fetchGroup(id cluster.GroupID) *cluster.Group {
-	c.admin.LoadGroups(c.t.Context(), id)
 	require.NoError(c.t, c.admin.Refresh(c.t.Context()))
 	return c.admin.GetGroup(id)
 }
@@ -268,7 +267,7 @@ func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 			})
 		}
 		actual := map[string]uint64{}
-		for allocation := range (caller{}).scanAllocations(s, &api.AllocationQuery{}, nil) {
+		for allocation := range scanAllocations(s, &api.AllocationQuery{}, nil) {
 			actual[allocation.Name] = s.GetAllocationByID(allocation.ID).ID.Serial
 		}
 		require.Equal(t, expected, actual, "seed %d", seed)

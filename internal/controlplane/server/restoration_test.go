@@ -98,8 +98,6 @@ func (c *testCluster) openStoppedPeerPort(config Config) (*etcdmember.PeerPort, 
 	config.ApplyDefaults()
 	credentials, err := c.secrets.Authority.IssueCredentials(security.RoleController, 0, config.Name)
 	require.NoError(c.t, err)
-	config.RecordCipher, err = c.secrets.Authority.NewRecordCipher()
-	require.NoError(c.t, err)
 	etcdConfig, err := etcdmember.NewEtcdConfig(config.Config, credentials)
 	require.NoError(c.t, err)
 	file, err := etcdmember.OpenPositionFile(config.DataDirectory, credentials.GetClusterID()+"/"+config.Name)

@@ -54,24 +54,6 @@ func TestRevokedAdminKeyStaysRevokedAndItsSuccessorValid(t *testing.T) {
 	require.ErrorIs(t, getError(c.connectKey(successor, c.addresses...).GetKey(t.Context(), c.secrets.AdminKey.ID)), api.ErrNotFound)
 }
 
-func TestKeyFromEmptyControllersIsValidOnlyIfTheFirstAdminKeyIs(t *testing.T) {
-	t.Parallel()
-	for name, expected := range map[string]error{"valid": nil, "revoked": api.ErrNotFound} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, 1)
-			nodes, successor := c.startNodes(cluster.MemberCount), c.createKey(api.KeyOptions{Admin: true})
-			if expected != nil {
-				require.NoError(t, c.connectKey(successor, c.addresses...).RevokeKey(t.Context(), c.secrets.AdminKey.ID))
-			}
-			c.wipeControllersWithout(nodes)
-			early := c.createKey(api.KeyOptions{Admin: true})
-			c.restartNodes(nodes...)()
-			require.ErrorIs(t, getError(c.connectKey(successor, c.addresses...).GetKey(t.Context(), early.ID)), expected)
-		})
-	}
-}
-
 func TestNodeCanNeitherReadNorForgeAKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

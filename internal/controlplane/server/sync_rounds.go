@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -30,7 +28,6 @@ type syncRounds struct {
 	all, quorum sharedRound
 	// syncedGroupID is a LastGroupID that such a quorum has synced.
 	syncedGroupID atomic.Uint32
-	groupRounds   singleflight.Group
 }
 
 // sharedRound lets concurrent changes share a round.
@@ -97,7 +94,7 @@ func (c *controller) newUnsyncedError(cause string) error {
 type recorderRule uint8
 
 const (
-	// anyRecorders is for the drain and the removal of a node, which must succeed while most nodes are down.
+	// anyRecorders is for removals and the resumption of repair, which must succeed while most nodes are down.
 	anyRecorders recorderRule = iota
 	// recorderQuorum requires recovery.CountRequiredRecorders.
 	recorderQuorum
@@ -105,11 +102,11 @@ const (
 
 // syncChange returns once the running nodes have synced the state.
 func (c *controller) syncChange(ctx context.Context, rule recorderRule) error {
-	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountRequiredRecorders)
-	if err := c.waitForRecorders(requiredCount); err != nil {
+	if err := c.waitForRecorders(etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes) + 1); err != nil {
 		return err
 	}
 	syncedCount := c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt)
+	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountRequiredRecorders)
 	if rule == recorderQuorum && syncedCount < requiredCount {
 		return c.newUnsyncedError(fmt.Sprintf(
 			"%d nodes have recorded it, expected %d; start more nodes, and repeat the command", syncedCount, requiredCount))
@@ -155,43 +152,18 @@ func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) err
 }
 
 // syncGroup returns once every verification would hear a node that has seen a state with the group.
-func (c *controller) syncGroup(ctx context.Context, id cluster.GroupID) (err error) {
+func (c *controller) syncGroup(ctx context.Context, id cluster.GroupID) error {
 	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountGroupRecorders)
-	// A running round usually covers the group. The second one always does.
-	for err == nil && requiredCount > 0 && uint32(id) > c.syncRounds.syncedGroupID.Load() {
-		_, err, _ = c.syncRounds.groupRounds.Do("", func() (any, error) { return nil, c.syncAllGroups(ctx, requiredCount) })
+	if uint32(id) <= c.syncRounds.syncedGroupID.Load() || requiredCount == 0 {
+		return nil
 	}
-	return err
-}
-
-func (c *controller) syncAllGroups(ctx context.Context, requiredCount int) error {
-	lastID := etcdmember.ReadState(c.mirror, func(s *state.State) cluster.GroupID { return s.Header.LastGroupID })
 	if err := c.waitForRecorders(requiredCount); err != nil {
 		return err
 	}
+	lastID := etcdmember.ReadState(c.mirror, func(s *state.State) cluster.GroupID { return s.Header.LastGroupID })
 	if syncedCount := c.runSyncRound(ctx, &c.syncRounds.quorum, requiredCount); syncedCount < requiredCount {
-		return c.newUnsyncedError(fmt.Sprintf("%d nodes have recorded group %d, expected %d", syncedCount, lastID, requiredCount))
+		return c.newUnsyncedError(fmt.Sprintf("%d nodes have recorded group %d, expected %d", syncedCount, id, requiredCount))
 	}
 	c.syncRounds.syncedGroupID.Store(uint32(lastID))
-	return nil
-}
-
-// syncCatalog returns once a write quorum of the group's members has synced its names.
-func (c *controller) syncCatalog(ctx context.Context, id cluster.GroupID) error {
-	requests, group := map[cluster.NodeID]*api.ReportRequest{}, etcdmember.ReadState(c.mirror, func(s *state.State) *cluster.Group {
-		return s.Groups[id]
-	})
-	for slot := 0; group != nil && slot < cluster.MemberCount; slot++ {
-		requests[group.Members[slot].Node] = &api.ReportRequest{IsRepairOnly: true, SyncsRecords: true, CatalogGroup: id}
-	}
-	syncedCount := 0
-	for _, report := range c.health.Reports.CollectReports(ctx, requests).Reports {
-		if !report.LacksCatalog {
-			syncedCount++
-		}
-	}
-	if syncedCount < cluster.WriteQuorum {
-		return c.newUnsyncedError(fmt.Sprintf("%d members have recorded it, expected %d", syncedCount, cluster.WriteQuorum))
-	}
 	return nil
 }

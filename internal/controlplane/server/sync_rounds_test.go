@@ -100,9 +100,9 @@ func TestLargeClusterIsCompleteOnceEachGroupHasSixHeardMembers(t *testing.T) {
 }
 
 // A verification can leave all other recorders unreported.
-func TestNoGroupIsAcknowledgedThatTwoOldDisksCouldHide(t *testing.T) {
+func TestNoGroupIsAcknowledgedThatOneOldDiskCouldHide(t *testing.T) {
 	t.Parallel()
-	for nodeCount, runningCount := range map[int]int{12: cluster.WriteQuorum, smallestLargeClusterSize: cluster.WriteQuorum + 2} {
+	for nodeCount, runningCount := range map[int]int{12: cluster.WriteQuorum, smallestLargeClusterSize: cluster.WriteQuorum + 1} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1)
@@ -146,11 +146,10 @@ func TestNewLeaderAcknowledgesNoChangeBeforeTheNodesHaveCalled(t *testing.T) {
 			peers:  &etcdmember.PeerPort{Config: &etcdmember.Config{AdvertiseAddress: "leader.invalid:1"}},
 		}
 		c.health = health.NewMonitor(c.peers, c.mirror, nil, nil)
-		for index := range cluster.NodeID(cluster.MemberCount) {
-			c.mirror.State.ApplyNode(&cluster.Node{ID: index + 1, Up: true})
-		}
-		// These are one fewer than the recorders of a change.
-		for id := 1; id < cluster.WriteQuorum; id++ {
+		c.mirror.State.ApplyNode(&cluster.Node{ID: 1, Up: true})
+		// A verification can leave all of these unreported.
+		for id := cluster.NodeID(2); id < 1+cluster.WriteQuorum; id++ {
+			c.mirror.State.ApplyNode(&cluster.Node{ID: id, Up: true})
 			c.health.Overview.RecordHeartbeat(state.Process{Role: security.RoleNode, ID: uint32(id)}, &api.MapRequest{})
 		}
 		c.health.Liveness.RecordCheck(time.Now())

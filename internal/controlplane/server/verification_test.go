@@ -69,8 +69,6 @@ func TestNameIsNotDeniedWhileAReadQuorumIsUnreported(t *testing.T) {
 	resolved, err := c.admin.ResolveAllocation(t.Context(), lost.Name)
 	require.NoError(t, err)
 	require.Equal(t, lost.ID, resolved.ID)
-	require.Never(t, c.isCurrent, 5*recoveryInterval, recoveryInterval, "5 nodes are unreported")
-	c.restartNodes(members[1])()
 	waitUntil(t, c.isCurrent)
 	require.False(t, c.hasFinding(recovery.FindingRecovered))
 }
@@ -87,12 +85,8 @@ func TestRecoveryConfirmsNothingWhileAReadQuorumIsUnreported(t *testing.T) {
 	waitForSix := c.restartNodes(members[:6]...)
 	c.requireRecoveryWaits(6)
 	require.Equal(t, group.Epoch, c.fetchGroup(id).Epoch)
-	waitForSeventh := c.restartNodes(members[6])
-	c.requireRecoveryWaits(7)
-	require.Equal(t, group.Epoch, c.fetchGroup(id).Epoch)
-	c.restartNodes(members[7])()
+	c.restartNodes(members[6])()
 	waitForSix()
-	waitForSeventh()
 	require.Greater(t, c.fetchGroup(id).Epoch, group.Epoch)
 }
 
@@ -165,8 +159,7 @@ func TestRecoveryEndsAfterStaleNodesHaveRegisteredOnTheOldState(t *testing.T) {
 	rollBack(current...)
 	c.restartNodes(stale...)()
 	for range 10 {
-		// Each change applies, and raises the serial.
-		require.ErrorIs(t, getError(c.admin.CreateKey(newShortContext(t), api.KeyOptions{}, nil)), api.ErrOutcomeUnknown)
+		c.createKey(api.KeyOptions{})
 	}
 	for _, node := range stale {
 		require.NoError(t, node.Refresh(t.Context()))

@@ -19,7 +19,6 @@ type Change struct {
 	Group    cluster.GroupID
 	// GroupNodes has the group's nodes before and after the change.
 	GroupNodes        []cluster.NodeID
-	IsNewGroup        bool
 	DeletedAllocation *api.Allocation
 	KeyID             string
 	ReplacedKey       []byte
@@ -30,9 +29,7 @@ type Change struct {
 // ChangeLog has every change above StartRevision, in order.
 type ChangeLog struct {
 	StartRevision int64
-	// LoadRevision is that of the state which this process loaded. Up to it, the log has only the last change of each record that exists.
-	LoadRevision int64
-	entries      []Change
+	entries       []Change
 }
 
 func (l *ChangeLog) append(entry Change) {
@@ -47,6 +44,3 @@ func (l *ChangeLog) append(entry Change) {
 func (l *ChangeLog) ListAfter(revision int64) []Change {
 	return l.entries[sort.Search(len(l.entries), func(index int) bool { return l.entries[index].revision > revision }):]
 }
-
-// RecordKeyChange logs the last applied record, an access key that had an earlier version, during the load of a state.
-func (s *State) RecordKeyChange(id string) { s.Changes.append(Change{revision: s.Revision, KeyID: id}) }

@@ -50,25 +50,14 @@ func (s *State) IsOrphan(record *AllocationRecord) bool {
 	return isFound && isDeleted
 }
 
-// HasLostGroup reports whether fewer than cluster.DataCount members of the record's group remain. A removed node never returns.
-func (s *State) HasLostGroup(record *AllocationRecord) bool {
-	group, removedCount := s.Groups[record.ID.Group], 0
-	for slot := 0; group != nil && slot < cluster.MemberCount; slot++ {
-		if node := s.Nodes[group.Members[slot].Node]; node != nil && node.State == cluster.NodeRemoved {
-			removedCount++
-		}
-	}
-	return cluster.MemberCount-removedCount < cluster.DataCount
-}
-
-// ListDeletableData returns each data allocation for which IsOrphan or HasLostGroup is true.
-func (s *State) ListDeletableData() (records []*AllocationRecord) {
+// ListOrphans returns each record for which IsOrphan is true.
+func (s *State) ListOrphans() (orphans []*AllocationRecord) {
 	first := NewAllocationPivot(api.MakeDataNamePrefix(cluster.AllocationID{}))
 	s.Allocations.AscendGreaterOrEqual(first, func(record *AllocationRecord) bool {
-		if api.IsDataName(record.Name) && (s.IsOrphan(record) || s.HasLostGroup(record)) {
-			records = append(records, record)
+		if s.IsOrphan(record) {
+			orphans = append(orphans, record)
 		}
 		return api.IsDataName(record.Name)
 	})
-	return records
+	return orphans
 }

@@ -13,28 +13,15 @@ func NewKeyRecord(accessKey security.AccessKey, options api.KeyOptions) KeyRecor
 	}}
 }
 
-// IsRole also holds for a deleted role.
-func (r *KeyRecord) IsRole() bool { return len(r.PublicKey) == 0 && security.IsRoleID(r.ID) }
-
-// isAccessKey does not hold for a revoked key.
-func (r *KeyRecord) isAccessKey() bool {
-	return !r.IsRevoked && !r.IsRole()
-}
-
-// IsPermanentAdmin reports whether the record is an admin key that depends on neither a role nor the time. A cluster always keeps one.
-func (r *KeyRecord) IsPermanentAdmin() bool {
-	return r.Admin && r.isAccessKey() && r.ExpiresAt.IsZero()
-}
-
 // RevokeKey drops the secret and the rights of stored.
 func (t *Transaction) RevokeKey(stored *KeyRecord) {
 	t.Keys.Put(stored.ID, KeyRecord{Key: api.Key{ID: stored.ID, Name: stored.Name, CreatedAt: stored.CreatedAt}, IsRevoked: true})
 }
 
-// HasOtherAdmin reports whether a permanent admin key other than id exists.
+// HasOtherAdmin reports whether an admin key other than id is valid.
 func (t *Transaction) HasOtherAdmin(id string) bool {
 	for key := range t.Base.ScanKeys("") {
-		if key.Admin && key.ID != id && t.Keys.Get(key.ID).IsPermanentAdmin() {
+		if key.Admin && key.ID != id && !t.Keys.Get(key.ID).IsRevoked {
 			return true
 		}
 	}

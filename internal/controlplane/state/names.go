@@ -155,7 +155,7 @@ func (s *State) removeRegistryRecord(table, name string) error {
 	}
 	switch table {
 	case nodeTable:
-		s.removeNode(cluster.NodeID(id))
+		delete(s.Nodes, cluster.NodeID(id))
 		delete(s.RemovedNodes, cluster.NodeID(id))
 	case diskTable:
 		delete(s.Disks, cluster.NodeID(id))

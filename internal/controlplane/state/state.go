@@ -55,8 +55,6 @@ type Header struct {
 	ChangeSerial uint64           `json:"change_serial"`
 	Restorations []Restoration    `json:"restorations,omitempty"`
 	Recovery     RecoveryProgress `json:"recovery,omitzero"`
-	// NameRemovalSerial is the ChangeSerial of the last deletion or renaming of an allocation.
-	NameRemovalSerial uint64 `json:"name_removal_serial,omitempty"`
 	// PauseSerial is the ChangeSerial of the last change of Maintenance.IsRepairPaused.
 	PauseSerial uint64 `json:"pause_serial,omitempty"`
 	// Discards is immutable.
@@ -64,8 +62,6 @@ type Header struct {
 	LostNodes LostNodes `json:"lost_nodes,omitzero"`
 	// ProvisionalProofs is empty unless a recovery is active, or the state is incomplete. It is immutable.
 	ProvisionalProofs map[cluster.NodeID]ProvisionalProof `json:"provisional_proofs,omitempty"`
-	// ProvisionalKeys has, during the recovery of a state that began empty, the IDs of the keys and roles that it had. It is immutable.
-	ProvisionalKeys []string `json:"provisional_keys,omitempty"`
 }
 
 // AllocationRecord is an entry of the catalog.
@@ -74,20 +70,16 @@ type AllocationRecord struct {
 	RequestID uint64 `json:"request_id"`
 	// OriginalName is set on a recovered allocation that has a provisional name because another claims this one too.
 	OriginalName string `json:"original_name,omitempty"`
-	// OverruledSerials and AdoptionCount are those of api.CatalogEntry.
-	OverruledSerials []uint64 `json:"overruled_serials,omitempty"`
-	AdoptionCount    uint64   `json:"adoption_count,omitempty"`
 }
 
-// KeyRecord is a key or a role. It stays after a revocation, without its secret, so that a delayed creation cannot restore it.
+// KeyRecord stays after a revocation, without its secret, so that a delayed creation cannot restore the key.
 type KeyRecord struct {
 	api.Key
 	IsRevoked bool `json:"is_revoked,omitempty"`
 	// Serial is the ChangeSerial of the last change.
 	Serial uint64 `json:"serial,omitempty"`
-	// WithdrawnGrants and WithdrawnRoles have what a recovery has taken away, until the next change of the key.
-	WithdrawnGrants []api.Grant         `json:"withdrawn_grants,omitempty"`
-	WithdrawnRoles  []api.RoleReference `json:"withdrawn_roles,omitempty"`
+	// WithdrawnGrants has the grants that a recovery has taken away, until the next change of the key.
+	WithdrawnGrants []api.Grant `json:"withdrawn_grants,omitempty"`
 }
 
 // State is the content of etcd at one revision. Its records are immutable.
@@ -103,8 +95,6 @@ type State struct {
 	// ReplacedKeys has the ReplacedKeys of all names.
 	ReplacedKeys map[string]bool
 	Nodes        map[cluster.NodeID]*cluster.Node
-	// UpNodeCount counts the Nodes that are up.
-	UpNodeCount int
 	// RemovedNodes is a subset of nodes.
 	RemovedNodes map[cluster.NodeID]*cluster.Node
 	Disks        map[cluster.NodeID]*api.DiskPosition
@@ -115,11 +105,7 @@ type State struct {
 	Allocations        *btree.BTreeG[*AllocationRecord]
 	AllocationsByGroup index[cluster.GroupID, cluster.AllocationID, *AllocationRecord]
 	Keys               *btree.BTreeG[*KeyRecord]
-	// Roles has those of Keys that are roles and not revoked, by ID.
-	Roles  map[string]*KeyRecord
-	Shards ShardIndex
-	// UnsealedRecords has, by etcd key, the values of those Keys that an earlier release has stored in plain text.
-	UnsealedRecords map[string]string
+	Shards             ShardIndex
 	recoveryTables
 
 	Changes ChangeLog
@@ -146,9 +132,7 @@ func NewState() *State {
 		Allocations:        btree.NewG(btreeDegree, func(a, b *AllocationRecord) bool { return a.Name < b.Name }),
 		AllocationsByGroup: index[cluster.GroupID, cluster.AllocationID, *AllocationRecord]{},
 		Keys:               btree.NewG(btreeDegree, func(a, b *KeyRecord) bool { return a.ID < b.ID }),
-		Roles:              map[string]*KeyRecord{},
 		Shards:             newShardIndex(),
-		UnsealedRecords:    map[string]string{},
 		recoveryTables:     newRecoveryTables(),
 		Checksum:           stateChecksum{hashes: map[string]uint64{}},
 	}
@@ -182,7 +166,7 @@ func (s *State) GetKeyRecord(id string) *KeyRecord {
 
 // GetKey returns nil for an unknown or revoked key.
 func (s *State) GetKey(id string) *api.Key {
-	if record := s.GetKeyRecord(id); record != nil && record.isAccessKey() {
+	if record := s.GetKeyRecord(id); record != nil && !record.IsRevoked {
 		return &record.Key
 	}
 	return nil
@@ -192,7 +176,7 @@ func (s *State) GetKey(id string) *api.Key {
 func (s *State) ScanKeys(after string) iter.Seq[*api.Key] {
 	return func(yield func(*api.Key) bool) {
 		s.Keys.AscendGreaterOrEqual(newKeyPivot(after), func(record *KeyRecord) bool {
-			return !record.isAccessKey() || record.ID == after || yield(&record.Key)
+			return record.IsRevoked || record.ID == after || yield(&record.Key)
 		})
 	}
 }
@@ -295,21 +279,11 @@ func (s *State) ApplyReplacedKey(key []byte) {
 
 // ApplyNode applies the record of a node.
 func (s *State) ApplyNode(node *cluster.Node) {
-	s.removeNode(node.ID)
-	if s.Nodes[node.ID] = node; node.Up {
-		s.UpNodeCount++
-	}
+	s.Nodes[node.ID] = node
 	if node.State == cluster.NodeRemoved {
 		s.RemovedNodes[node.ID] = node
 	}
 	s.Changes.append(Change{revision: s.Revision, Node: node.ID})
-}
-
-func (s *State) removeNode(id cluster.NodeID) {
-	if node := s.Nodes[id]; node != nil && node.Up {
-		s.UpNodeCount--
-	}
-	delete(s.Nodes, id)
 }
 
 // ApplyGateway applies the record of a gateway.
@@ -336,9 +310,7 @@ func (s *State) ApplyGroup(group *cluster.Group) {
 		s.GroupsByNode.insert(id, group.ID, group)
 	}
 	s.Groups[group.ID] = group
-	s.Changes.append(Change{
-		revision: s.Revision, Group: group.ID, GroupNodes: append(previousNodes, group.GetNodes()...), IsNewGroup: previousNodes == nil,
-	})
+	s.Changes.append(Change{revision: s.Revision, Group: group.ID, GroupNodes: append(previousNodes, group.GetNodes()...)})
 }
 
 // removeGroup returns the nodes that the group had, if it existed.
@@ -379,9 +351,6 @@ func (s *State) removeAllocation(name string) {
 // ApplyKey applies the record of an access key.
 func (s *State) ApplyKey(record *KeyRecord) {
 	s.Shards.applyKey(record)
-	if delete(s.Roles, record.ID); record.IsRole() && !record.IsRevoked {
-		s.Roles[record.ID] = record
-	}
 	// Clients cache no negative results, so a new key invalidates nothing. Nodes record each revocation.
 	_, isReplaced := s.Keys.ReplaceOrInsert(record)
 	if isReplaced || record.IsRevoked {

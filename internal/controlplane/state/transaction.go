@@ -100,9 +100,6 @@ func (o *overlay[Key, Record]) PutUnchanged(key Key, record Record) {
 func (o *overlay[Key, Record]) Remove(key Key) {
 	o.Pending[key] = nil
 	o.addWrite(key, "")
-	if o.table == allocationTable {
-		o.transaction.Header.NameRemovalSerial = o.transaction.Header.ChangeSerial
-	}
 }
 
 func (o *overlay[Key, Record]) addWrite(key Key, value string) {
@@ -121,17 +118,6 @@ func (t *Transaction) GetChangeSerial() uint64 {
 
 // PutHeader makes a transaction that changes only the header commit.
 func (t *Transaction) PutHeader() { t.addWrite(HeaderKey, EncodeRecord(t.Header)) }
-
-// RewriteUnsealedRecords fills up to half of a batch with the unchanged values of Base.UnsealedRecords, which the commit encrypts.
-// It must precede every change of a key, and raises no serial.
-func (t *Transaction) RewriteUnsealedRecords() {
-	for key, value := range t.Base.UnsealedRecords {
-		if t.ByteCount >= MaxBatchBytes/2 {
-			return
-		}
-		t.addWrite(key, value)
-	}
-}
 
 // Scan iterates over the pending records, and over those in stored that they do not replace.
 func (o *overlay[Key, Record]) Scan(stored map[Key]*Record) iter.Seq[*Record] {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -48,13 +47,11 @@ func (s *memoryStore) AbortContent(body *engine.PreparedBody) {
 	delete(s.blobs, body.Content.Staged[0])
 }
 
-func (s *memoryStore) downloadExtent(extent history.Extent) (View, error) {
+func (s *memoryStore) downloadExtent(extent history.Extent) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.downloadedBytes += extent.Length
-	// A use after the release finds zeros.
-	data := bytes.Clone(s.blobs[extent.Blob][extent.Offset:][:extent.Length])
-	return View{slices.Collect(slices.Chunk(data, 100_000)), func() { clear(data) }}, s.err
+	return s.blobs[extent.Blob][extent.Offset:][:extent.Length], s.err
 }
 
 func (s *memoryStore) setError(err error) {
@@ -192,10 +189,10 @@ func TestCachesFetchOnlyMissingBlocks(t *testing.T) {
 	d, data := NewDraft(NewVersion(source, nil), store, &SpoolSpace{MaxMemoryBytes: 1 << 30}), makeData(1, 4<<20)
 	require.NoError(t, d.WriteAt(data, 0))
 	version, _ := saveDraft(t, d, nil)
-	for offset := 0; offset < len(data); offset += blockSize {
-		require.NoError(t, version.ReadAt(t.Context(), make([]byte, blockSize), int64(offset)))
-		require.EqualValues(t, offset+blockSize, store.downloadedBytes)
-	}
+	require.NoError(t, version.ReadAt(t.Context(), make([]byte, 10), 0))
+	require.EqualValues(t, blockSize, store.downloadedBytes)
+
+	requireContent(t, data, version)
 	require.Eventually(t, func() bool {
 		disk.mutex.Lock()
 		defer disk.mutex.Unlock()

@@ -7,11 +7,9 @@ import (
 )
 
 const (
-	// KernelReadAhead is the most that the kernel should request ahead of a reader.
-	KernelReadAhead = 1 << 20
-	maxReadAhead    = 16 * erasure.StripeSize
+	maxReadAhead = 16 * erasure.StripeSize
 	// maxReorderDistance is how far the kernel's concurrent requests for one sequential reader may be out of order.
-	maxReorderDistance = 2 * KernelReadAhead
+	maxReorderDistance = 1 << 20
 	// minSequentialBytes exceeds what the kernel requests for a program that reads only a header.
 	minSequentialBytes = 192 << 10
 	// readAheadFactor is the ratio of the read-ahead to the bytes that were read in sequence.
@@ -33,9 +31,6 @@ func (r *ReadAhead) RecordRead(version *Version, offset, length int64) {
 	}
 	r.nextOffset, r.sequentialBytes = max(r.nextOffset, offset+length), r.sequentialBytes+length
 	if r.sequentialBytes < minSequentialBytes {
-		if offset == 0 {
-			version.Prefetch(0, blockSize)
-		}
 		return
 	}
 	window := min(readAheadFactor*r.sequentialBytes, maxReadAhead)

@@ -68,11 +68,10 @@ func (s *Store) AbortContent(body *engine.PreparedBody) { s.Handle.AbortBody(bod
 
 // MakeSource returns the source of a file that was current at version.
 func (s *Store) MakeSource(version uint64) Source {
-	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: func(extent history.Extent) (data View, err error) {
+	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: func(extent history.Extent) (data []byte, err error) {
 		mayBePruned := false
 		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
-			data.Parts, data.release, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent)
-			if err == nil || errors.Is(err, wire.ErrOverloaded) {
+			if data, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent); err == nil || errors.Is(err, wire.ErrOverloaded) {
 				return err
 			}
 			// The quorum may have returned just after the first failure, so only a second one shows that the content is gone.

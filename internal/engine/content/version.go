@@ -14,10 +14,8 @@ import (
 type Source struct {
 	Cache      *Cache
 	Allocation cluster.AllocationID
-	// Pin, unless zero, names a stored file that refers to the blobs.
-	Pin history.FilePin
-	// Download returns the bytes of an extent within one stripe. It has its own timeout, because several readers share its result.
-	Download func(extent history.Extent) (View, error)
+	// Download returns the bytes of extent in a new buffer. It has its own timeout, because several readers share its result.
+	Download func(extent history.Extent) ([]byte, error)
 }
 
 // Version is the immutable content of a stored file. It is safe for concurrent use.
@@ -57,9 +55,6 @@ func (v *Version) appendPart(added part) {
 // GetSize returns the length of the content.
 func (v *Version) GetSize() int64 { return v.size }
 
-// GetPin returns that of the version's source.
-func (v *Version) GetPin() history.FilePin { return v.source.Pin }
-
 // GetMemorySize returns the number of bytes that the version keeps outside the cache.
 // They are those of its own inline saves, whose blob IDs a writer does not learn.
 func (v *Version) GetMemorySize() (size int) {
@@ -91,54 +86,33 @@ func (v *Version) scanParts(start, end int64) iter.Seq[part] {
 	}
 }
 
-// zeros is the content of holes.
-var zeros [blockSize]byte
-
-// ViewRange returns the bytes of [start, end) that are within the content, without copying them.
-func (v *Version) ViewRange(ctx context.Context, start, end int64) (View, error) {
+// ReadAt fills output, which must end within the content.
+func (v *Version) ReadAt(ctx context.Context, output []byte, offset int64) error {
+	end := offset + int64(len(output))
 	if len(v.parts) > 1 {
-		v.Prefetch(start, end)
+		v.Prefetch(offset, end)
 	}
-	var held []*run
-	view := View{release: func() { releaseRuns(held...) }}
-	for read := range v.scanParts(start, end) {
-		switch extent := read.extent; {
+	for read := range v.scanParts(offset, end) {
+		target := output[read.offset-offset:][:read.extent.Length]
+		switch {
 		case read.data != nil:
-			view.Parts = append(view.Parts, read.data)
-		case extent.IsHole():
-			for length := extent.Length; length > 0; length -= blockSize {
-				view.Parts = append(view.Parts, zeros[:min(length, blockSize)])
-			}
+			copy(target, read.data)
+		case read.extent.IsHole():
+			clear(target)
 		default:
-			runs, err := v.source.Cache.readExtent(ctx, &v.source, extent)
-			if err != nil {
-				view.Release()
-				return View{}, err
-			}
-			for _, r := range runs {
-				offset := extent.Offset - r.first.offset
-				view.Parts, held = r.data.appendRange(view.Parts, offset, offset+extent.Length), append(held, r)
+			if err := v.source.Cache.readExtent(ctx, &v.source, read.extent, target); err != nil {
+				return err
 			}
 		}
 	}
-	return view, nil
-}
-
-// ReadAt fills output, which must end within the content.
-func (v *Version) ReadAt(ctx context.Context, output []byte, offset int64) error {
-	view, err := v.ViewRange(ctx, offset, offset+int64(len(output)))
-	defer view.Release()
-	for _, part := range view.Parts {
-		output = output[copy(output, part):]
-	}
-	return err
+	return nil
 }
 
 // Prefetch starts to fetch the bytes of [start, end) that the cache lacks. The range may exceed the content.
 func (v *Version) Prefetch(start, end int64) {
 	for fetched := range v.scanParts(start, end) {
 		if fetched.data == nil && !fetched.extent.IsHole() {
-			v.source.Cache.requestRuns(&v.source, fetched.extent, false)
+			v.source.Cache.requestBlocks(&v.source, fetched.extent)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package forward authenticates and authorizes the writes that other processes forward to a router, and their watches.
+// Package forward authenticates and authorizes the writes that other processes forward to a router.
 package forward
 
 import (
@@ -10,7 +10,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/engine/feed"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -32,17 +31,14 @@ type connection struct {
 	peer       security.Peer
 	authorizer Authorizer
 	router     *router.Router
-	watches    *feed.Hub
 }
 
 // NewHandler authenticates peer, and returns the handler of its connection, which ends with ctx.
-func NewHandler(
-	ctx context.Context, home *router.Router, watches *feed.Hub, peer security.Peer, authorizer Authorizer,
-) (rpc.Handler, error) {
+func NewHandler(ctx context.Context, home *router.Router, peer security.Peer, authorizer Authorizer) (rpc.Handler, error) {
 	if err := authenticatePeer(ctx, peer, authorizer); err != nil {
 		return nil, err
 	}
-	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, router: home, watches: watches}
+	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, router: home}
 	return c.handleRequest, nil
 }
 
@@ -55,9 +51,6 @@ func authenticatePeer(ctx context.Context, peer security.Peer, authorizer Author
 		return nil
 	}
 	key, err := authorizer.GetKey(ctx, peer.Name)
-	if expired, isExpired := errors.AsType[*api.ExpiredKeyError](err); isExpired && api.IsKeyHolder(expired.Key, peer) {
-		return fmt.Errorf("%w: %s", wire.ErrPermission, expired.Error())
-	}
 	if errors.Is(err, api.ErrNotFound) || (err == nil && !api.IsKeyHolder(key, peer)) {
 		return fmt.Errorf("%w: access key is unknown or revoked, or its secret is wrong", wire.ErrPermission)
 	}
@@ -70,8 +63,6 @@ func (c *connection) handleRequest(kind wire.Kind, payload []byte, responder rpc
 		responder.Reply(c.router.AnswerProbe())
 	case wire.KindWrite:
 		c.handleWrite(payload, responder)
-	case wire.KindWatch:
-		c.handleWatch(payload, responder)
 	default:
 		responder.Fail(fmt.Errorf("%w: a home does not serve request kind %d", codec.ErrMalformed, kind))
 	}

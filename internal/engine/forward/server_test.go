@@ -51,7 +51,7 @@ func TestServerAdmitsOnlyCurrentPeersAndKeys(t *testing.T) {
 		{Role: security.RoleAccessKey, Name: key.ID}:                        wire.ErrPermission,
 		{Role: security.RoleAccessKey, Name: "other", PublicKey: publicKey}: wire.ErrPermission,
 	} {
-		_, err := NewHandler(t.Context(), nil, nil, peer, authorizer)
+		_, err := NewHandler(t.Context(), nil, peer, authorizer)
 		require.ErrorIs(t, err, expected, peer)
 	}
 }

@@ -22,13 +22,6 @@ func TestUserForwardsWriteThatNeedsRelayOfAdminBatch(t *testing.T) {
 	c.Clock.Advance(2 * time.Second)
 	c.RestartNodes(1)
 	c.KillNodes(2, 3, 4)
-	// Only a member that can open no gap needs the relay.
-	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-		if accept, isAccept := request.(*wire.Accept); isAccept {
-			accept.AllowsGap = false
-		}
-		return false
-	}
 
 	user, config := c.NewClient(testAllocation), b.router.config
 	user.LacksAdminRights = true

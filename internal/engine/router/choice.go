@@ -36,14 +36,6 @@ func (w *routedWrite) chooseRoute(now time.Duration) route {
 	return chosen
 }
 
-// ExpectWrite lets this process take the ballot beside the staging of a write, if it is going to coordinate that.
-func (r *Router) ExpectWrite(allocation cluster.AllocationID) {
-	w := routedWrite{Write: Write{Allocation: allocation}, router: r, entry: r.coordinators.getEntry(allocation)}
-	if w.chooseRoute(r.getElapsed()).home == r.config.Self {
-		w.entry.PrepareEarly()
-	}
-}
-
 // endFallback follows an attempt at home that has yielded to holder. The members hear from that
 // holder, so it has a quorum whatever it reported earlier, and the local coordinator would only yield again.
 func (w *routedWrite) endFallback(home, holder wire.Home) {

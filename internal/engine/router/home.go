@@ -3,7 +3,9 @@ package router
 import (
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -22,8 +24,24 @@ const (
 	writeOverheadBytes = 32 << 10
 )
 
+// A home sends 1.67 times the inline content of its allocations, so one busy allocation can fill its network link.
+// The origins then stage their larger inline files, and forward only the metadata: journal/contention.md.
+const (
+	// congestedBytes of pending writes, the product of their rate and latency, make the home report congestion.
+	congestedBytes = 1 << 20
+	// congestionPeriod is how long an origin stages after a report. The link may fill again at each end, so a short period raises the p99.
+	congestionPeriod = 10 * time.Second
+	// MinCongestedStagingBytes is the size from which staging is worth its further round trips and its ten unbatched messages.
+	MinCongestedStagingBytes = 24 << 10
+)
+
 // errHomeDenied makes the origin try another home. Members check the home's certificate, not the user's grant.
 var errHomeDenied = fmt.Errorf("%w: its nodes refuse the certificate of the home coordinator", wire.ErrUnavailable)
+
+// IsHomeCongested reports whether content from MinCongestedStagingBytes should be staged instead of forwarded.
+func (r *Router) IsHomeCongested(allocation cluster.AllocationID) bool {
+	return int64(r.getElapsed()) < r.coordinators.getEntry(allocation).congestedUntil.Load()
+}
 
 // AnswerProbe returns the reply to a request of KindProbe.
 func (r *Router) AnswerProbe() codec.Value {
@@ -45,20 +63,16 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 	r.recordActivity(r.getElapsed())
 	allocation, submission := request.Allocation, &coordinator.Submission{
 		Operation: request.Operation, Payloads: request.Payloads, ConfirmedEpoch: request.ConfirmedEpoch, KnownVersionFixed: true,
-		BaseVersionFixed: request.BaseVersionFixed, Timeout: request.Timeout, AcceptChecks: request.AcceptChecks,
+		BaseVersionFixed: request.BaseVersionFixed, Timeout: request.Timeout,
 		Displaced: request.Displaced, FailsWithoutQuorum: request.FailsWithoutQuorum,
 	}
 	submission.InitStartTime(r.findStartTime(request))
 	target := r.coordinators.getEntry(allocation)
 	sendReply := func(ended wire.Attempt) {
-		isCongested := ended.Err == nil && r.checkCongestion(allocation, target)
+		isCongested := ended.Err == nil && target.GetPendingBytes() >= congestedBytes
 		reply(&wire.WriteReply{
 			Attempt: ended, HomeState: r.getHomeState(), KnownVersion: target.GetKnownVersion(), IsCongested: isCongested,
 		})
-	}
-	if request.SentBefore.ClockID != r.clockID {
-		sendReply(wire.Attempt{Err: wire.ErrClockUnknown})
-		return
 	}
 	if request.MayRefuseVersion && isLikelyStale(submission.Operation.KnownVersion, target.GetKnownVersion()) {
 		sendReply(wire.Attempt{Err: wire.ErrVersionBehind})
@@ -96,7 +110,7 @@ func (r *Router) submitToCoordinator(target *entry, s *coordinator.Submission, d
 
 // makeAttempt describes a submission that has ended.
 func makeAttempt(s *coordinator.Submission, result history.Result, err error) wire.Attempt {
-	ended := wire.Attempt{Result: result, Err: err, Holder: s.Holder, HasUnresolvedCopy: s.IsRepeated(), IsConfirmed: s.IsConfirmed}
+	ended := wire.Attempt{Result: result, Err: err, Holder: s.Holder, HasUnresolvedCopy: s.IsRepeated()}
 	if err != nil {
 		ended.HasUnresolvedCopy = s.MayBeApplied()
 	}

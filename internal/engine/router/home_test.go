@@ -12,13 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-func (b *testbed) makeTestRequest() *wire.WriteRequest {
-	request := makeUndatedRequest()
-	request.SentBefore = b.router.getHomeState().Clock
-	return request
-}
-
-func makeUndatedRequest() *wire.WriteRequest {
+func makeTestRequest() *wire.WriteRequest {
 	write := makeTestWrite()
 	write.Submission.Operation.ID = cluster.UniqueID{Origin: 1, Sequence: 1}
 	return &wire.WriteRequest{
@@ -33,7 +27,7 @@ func TestInconsistentRequestIsRefused(t *testing.T) {
 		"no payload":    func(s *wire.WriteRequest) { s.Payloads = nil },
 		"short payload": func(s *wire.WriteRequest) { s.Payloads[0] = s.Payloads[0][1:] },
 	} {
-		request := makeUndatedRequest()
+		request := makeTestRequest()
 		modify(request)
 		_, err := wire.DecodeRequest(wire.KindWrite, codec.Encode(request), wire.MaxVersion)
 		require.ErrorIs(t, err, codec.ErrMalformed, name)
@@ -41,7 +35,7 @@ func TestInconsistentRequestIsRefused(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add(codec.Encode(makeUndatedRequest()))
+	f.Add(codec.Encode(makeTestRequest()))
 	f.Add(codec.Encode(&wire.WriteReply{Attempt: wire.Attempt{Err: wire.ErrNoSpace}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, writeErr := wire.DecodeRequest(wire.KindWrite, payload, wire.MaxVersion)
@@ -58,19 +52,19 @@ func TestHomeRefusesAStaleVersionAndAFullBacklog(t *testing.T) {
 	var reply *wire.WriteReply
 	receiveReply := func(value codec.Value) { reply = value.(*wire.WriteReply) }
 	require.True(t, b.router.backlog.TryAcquire(testAllocation, maxBacklogBytes/2))
-	b.router.ServeWrite(b.makeTestRequest(), receiveReply)
+	b.router.ServeWrite(makeTestRequest(), receiveReply)
 	require.ErrorIs(t, reply.Err, wire.ErrOverloaded)
 	require.False(t, reply.HasUnresolvedCopy)
 
 	b.router.GetCoordinator(testAllocation).ObserveVersion(history.DuplicateWindow)
-	b.router.ServeWrite(b.makeTestRequest(), receiveReply)
+	b.router.ServeWrite(makeTestRequest(), receiveReply)
 	require.ErrorIs(t, reply.Err, wire.ErrVersionBehind)
 	require.EqualValues(t, history.DuplicateWindow, reply.KnownVersion)
 }
 
 func TestTableEvictsIdleCoordinatorsAboveItsCapacity(t *testing.T) {
 	b := newTestbed(t)
-	b.router.ServeWrite(b.makeTestRequest(), func(codec.Value) {})
+	b.router.ServeWrite(makeTestRequest(), func(codec.Value) {})
 	busy := b.router.GetCoordinator(testAllocation)
 	for serial := range uint64(100) {
 		b.router.GetCoordinator(cluster.AllocationID{Serial: 100 + serial})
@@ -95,7 +89,7 @@ func TestHomeThatMembersDenyReportsItselfUnavailable(t *testing.T) {
 	b.attachMembers(b.router.config.Self)
 	b.router.env.Transport = denyingTransport{b.router.env.Transport, b.clock}
 	var reply *wire.WriteReply
-	b.router.ServeWrite(b.makeTestRequest(), func(value codec.Value) { reply = value.(*wire.WriteReply) })
+	b.router.ServeWrite(makeTestRequest(), func(value codec.Value) { reply = value.(*wire.WriteReply) })
 	require.True(t, b.clock.AdvanceUntil(idlePeriod/2, func() bool { return reply != nil }))
 	require.NotErrorIs(t, reply.Err, wire.ErrPermission)
 	require.True(t, isQuorumFailure(reply.Err), "the origin would try no other home after %v", reply.Err)

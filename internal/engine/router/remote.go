@@ -43,13 +43,11 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 	}
 	s := &w.Submission
 	request := &wire.WriteRequest{
-		Allocation: w.Allocation, Operation: s.Operation, Payloads: s.Payloads, ConfirmedEpoch: s.ConfirmedEpoch, AcceptChecks: s.AcceptChecks,
+		Allocation: w.Allocation, Operation: s.Operation, Payloads: s.Payloads, ConfirmedEpoch: s.ConfirmedEpoch,
 		BaseVersionFixed: s.BaseVersionFixed, Timeout: s.Timeout, Displaced: s.Displaced, FailsWithoutQuorum: s.FailsWithoutQuorum,
 	}
 	request.Age = max(wire.GetAge(a.sentAt.elapsed, w.startedAt), 0)
-	if w.clockSupplier == home || a.peer.clock.isPrecise(a.sentAt) {
-		request.SentBefore = a.peer.clock.getUpperBound(a.sentAt)
-	}
+	request.SentBefore = a.peer.clock.getUpperBound(a.sentAt)
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
 	r.callHome(home, class, request, &a.reply, a.receiveReply)
@@ -105,7 +103,6 @@ func (a *remoteAttempt) checkHome() {
 		// A shorter silence may be that of a home which reads a burst. But a late attempt must end within its own timeout.
 		a.endAttempt(wire.Attempt{Err: errConnectionSilent, HasUnresolvedCopy: true})
 	default:
-		a.write.watchSlowAttempt(a.home, now)
 		a.timer.Reset(checkInterval)
 	}
 }

@@ -41,8 +41,6 @@ type Config struct {
 	Gateways    GatewayCaller
 	// ListGateways returns those of the cached map.
 	ListGateways func() []cluster.Gateway
-	// CountBytesInTransit, if set, returns the size of the requests that have yet to reach a node.
-	CountBytesInTransit func(cluster.NodeID) int
 	// Self is the gateway or node to which others can forward writes. It is zero in a Go client.
 	Self wire.Home
 	// CoordinatorCapacity is the number of allocations above which idle coordinators are evicted.

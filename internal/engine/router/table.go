@@ -17,8 +17,6 @@ type entry struct {
 	holder atomic.Pointer[holderHint]
 	// congestedUntil is an elapsed time, or 0.
 	congestedUntil atomic.Int64
-	// fullLinkCount sums the multiples of congestedBytes in transit over consecutive checks, the last at linkCheckedAt.
-	fullLinkCount, linkCheckedAt atomic.Int64
 	// versionExpiresAt is the elapsed time from which the known version is too old to forward.
 	versionExpiresAt atomic.Int64
 	isRecentlyUsed   atomic.Bool
@@ -38,13 +36,6 @@ func (e *entry) getHolder(now time.Duration) *holderHint {
 		return hint
 	}
 	return nil
-}
-
-// extendHolder makes hint last for idlePeriod from now, unless another has replaced it.
-func (e *entry) extendHolder(hint *holderHint, now time.Duration) {
-	if hint.expiresAt-now < idlePeriod-checkInterval {
-		e.holder.CompareAndSwap(hint, &holderHint{home: hint.home, expiresAt: now + idlePeriod, wasSuspected: hint.wasSuspected})
-	}
 }
 
 // coordinatorTable maps allocations to entries. Eviction needs no reference counts: a

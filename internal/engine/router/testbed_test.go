@@ -30,7 +30,6 @@ type fakeGateway struct {
 	health                     wire.Health
 	callError                  error
 	delay                      time.Duration
-	clockID                    int64
 	// replies answer the first writes. Later ones succeed.
 	replies []wire.WriteReply
 	// lacksQuorum makes each write fail at the timeout that a coordinator would have.
@@ -102,7 +101,6 @@ func (b *testbed) Call(id cluster.GatewayID, class wire.TrafficClass, request wi
 
 func (g *fakeGateway) answerWrite(request *wire.WriteRequest) (time.Duration, *wire.WriteReply) {
 	latency, answer := g.writeLatency, wire.WriteReply{Attempt: wire.Attempt{Result: history.Result{Version: 1}}}
-	answer.Clock.ClockID = g.clockID
 	if index := len(g.requests); index < len(g.replies) {
 		answer = g.replies[index]
 	}

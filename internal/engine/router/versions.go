@@ -27,7 +27,7 @@ func (w *routedWrite) recordKnownVersion() {
 
 func (w *routedWrite) needsVersionRefresh(now time.Duration) bool {
 	return !w.isVersionRefreshed && !w.hasUnresolvedCopy && int64(now) >= w.entry.versionExpiresAt.Load() &&
-		!w.entry.HasObservedVersionSince(now-maxKnownVersionAge) && w.chooseRoute(now).home != w.router.config.Self
+		w.chooseRoute(now).home != w.router.config.Self
 }
 
 // refreshKnownVersion continues the write after a read, or after refreshTimeout.

@@ -89,18 +89,6 @@ func TestOriginRefreshesOldKnownVersionBeforeForwarding(t *testing.T) {
 	}
 }
 
-func TestRecentReadReplacesTheRefreshOfTheKnownVersion(t *testing.T) {
-	b := newTestbedWithGateways(t, 1)
-	otherWriter, isRead := b.attachMembers(b.router.config.Self), false
-	otherWriter.Put("other", "content")
-	options := coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: "other"}}
-	b.router.GetCoordinator(testAllocation).Read(options, func(_ *coordinator.ReadResult, err error) { isRead = err == nil })
-	require.True(t, b.clock.AdvanceUntil(time.Second, func() bool { return isRead }))
-	otherWriter.Put("other", "content")
-	b.requireCommit()
-	require.EqualValues(t, 1, b.getOperation(0, 0).KnownVersion)
-}
-
 func TestFallbackFollowsHolderThatMembersName(t *testing.T) {
 	b := newTestbed(t)
 	writer := b.attachMembers(b.router.config.Self)

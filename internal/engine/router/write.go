@@ -16,7 +16,7 @@ import (
 const (
 	// RefusalTimeout is the time from the start of a call after which no further attempt begins.
 	// Together with minAttemptTimeout, it keeps a write without a quorum within the promised 5 s.
-	RefusalTimeout    = coordinator.RefusalTimeout
+	RefusalTimeout    = 4400 * time.Millisecond
 	minAttemptTimeout = 500 * time.Millisecond
 	// maxQuorumFailures coordinators may find no quorum for one write. Each alone may be cut off from the nodes.
 	maxQuorumFailures = 3
@@ -48,7 +48,7 @@ type Write struct {
 	FinalChanges *[]history.Change
 }
 
-// Confirmer sets the submission's ConfirmedEpoch and AcceptChecks, and may replace its conditions.
+// Confirmer sets the submission's ConfirmedEpoch, and may replace its conditions.
 // It fails after timeout if no quorum answers, and calls done once, also after cancel.
 type Confirmer func(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func())
 
@@ -73,8 +73,6 @@ type routedWrite struct {
 	// failedHome is the last one that found no quorum, and quorumFailure its error, which names the nodes.
 	failedHome    wire.Home
 	quorumFailure error
-	// clockSupplier is the last home that refused this write with a reading of its clock.
-	clockSupplier wire.Home
 	// firstBypassAt is 0 until a home has not answered.
 	firstBypassAt time.Duration
 	// hasYielded means that the members have named another holder to this process's own coordinator.
@@ -137,33 +135,15 @@ func (w *routedWrite) confirmContent() {
 				w.failWrite(cause)
 				return
 			}
-			// A rebuild may take long. The members that have answered may not all have been reachable at its end.
-			w.Deadline = min(w.Deadline+w.router.getElapsed()-startedAt, coordinator.ExtendDeadline(w.router.env, w.Allocation.Group, w.Deadline))
+			// A quorum has answered, and a rebuild may take long.
+			w.Deadline += w.router.getElapsed() - startedAt
 			if w.attemptCount > 0 && w.attemptCount < maxTimeoutRestarts && w.Submission.ConfirmedEpoch != 0 {
 				// Each lost ballot costs several rounds, so with slow members the first timeout allows too few attempts.
-				deadline := startedAt + RefusalTimeout
-				if w.quorumFailure != nil || w.firstBypassAt != 0 {
-					// The quorum may be lost, and a confirmation from receipts or without extents asks no member.
-					deadline = min(deadline, coordinator.ExtendDeadline(w.router.env, w.Allocation.Group, w.Deadline))
-				}
-				w.Deadline = max(w.Deadline, deadline)
+				w.Deadline = max(w.Deadline, startedAt+RefusalTimeout)
 			}
 			w.startAttempt()
 		})
 	})
-}
-
-// watchSlowAttempt runs periodically while an attempt at home lasts.
-func (w *routedWrite) watchSlowAttempt(home wire.Home, now time.Duration) {
-	duration := now - w.attemptStartedAt
-	if hint := w.entry.getHolder(now); duration >= minSlowAttempt && hint != nil && hint.home == home {
-		// Otherwise this process's next write would contend with the home, just when that is slow.
-		w.entry.extendHolder(hint, now)
-	}
-	if duration >= idlePeriod {
-		// Its pings keep the contact current for extendDeadline.
-		coordinator.FindQuorumContact(w.router.env, w.Allocation.Group)
-	}
 }
 
 func (w *routedWrite) startAttempt() {
@@ -201,16 +181,11 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	switch err := ended.Err; {
 	case err == nil:
 		w.recordKnownVersion()
-		w.Submission.IsConfirmed = ended.IsConfirmed
 		w.handleResult(home, ended.Result, now)
 	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
 		w.isVersionRefused = true
 		w.retryWrite(now)
-	case errors.Is(err, wire.ErrClockUnknown) && w.clockSupplier != home && w.cancelCause == nil:
-		// The first contact with a home is neither a detour nor a reason to give up.
-		w.clockSupplier, w.attemptCount = home, w.attemptCount-1
-		w.confirmContent()
-	case errors.Is(err, errBypassed), errors.Is(err, wire.ErrClockUnknown):
+	case errors.Is(err, errBypassed):
 		w.firstBypassAt = cmp.Or(w.firstBypassAt, now)
 		w.retryWrite(now)
 	case errors.Is(err, wire.ErrContended):
@@ -229,17 +204,15 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 // extendDeadline follows an attempt at home that took duration. Only the wait for a quorum counts towards the deadline.
 func (w *routedWrite) extendDeadline(home wire.Home, ended wire.Attempt, duration time.Duration) {
 	isContended := errors.Is(ended.Err, wire.ErrContended)
-	isUnconfirmed := errors.Is(ended.Err, wire.ErrUnconfirmed)
-	// A named holder, a home's repeated loss of ballots, and the new ballot that outdates a confirmation each take W replies.
-	// One member suffices to preempt a Go client.
-	hasReachedQuorum := isUnconfirmed || (isContended && (!ended.Holder.IsZero() || !home.IsZero()))
+	// A named holder and a home's repeated loss of ballots each take W replies. One member suffices to preempt a Go client.
+	hasReachedQuorum := isContended && (!ended.Holder.IsZero() || !home.IsZero())
 	switch {
-	case duration > RefusalTimeout && (isContended || isUnconfirmed):
+	case duration > RefusalTimeout && (isContended || errors.Is(ended.Err, wire.ErrUnconfirmed)):
 		// Only progress, or a pause of this process, lets an attempt last this long, and a quorum has just answered.
 		w.Deadline += duration
 	case hasReachedQuorum && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts:
-		// The quorum may have been lost at any time since the start of the attempt, or since this process's own contact with it.
-		w.Deadline = coordinator.ExtendDeadline(w.router.env, w.Allocation.Group, max(w.Deadline, w.attemptStartedAt+RefusalTimeout))
+		// The quorum may have been lost at any time since the start of the attempt.
+		w.Deadline = max(w.Deadline, w.attemptStartedAt+RefusalTimeout)
 	}
 }
 

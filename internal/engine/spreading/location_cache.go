@@ -14,8 +14,7 @@ const locationRefreshInterval = time.Second
 // LocationCache has the locations that earlier reads have returned, for an upload that no read of its own precedes.
 // It has no entry for an allocation without any. The zero value is empty, and safe for concurrent use.
 type LocationCache struct {
-	entries     sync.Map // cluster.AllocationID to locationEntry
-	shortOwners sync.Map // cluster.AllocationID to nil
+	entries sync.Map // cluster.AllocationID to locationEntry
 }
 
 type locationEntry struct {
@@ -36,22 +35,5 @@ func (c *LocationCache) SetLocations(owner cluster.AllocationID, locations []his
 		c.entries.Delete(owner)
 	} else {
 		c.entries.Store(owner, locationEntry{locations, time.Now()})
-	}
-}
-
-// IsShortOfRoom returns history.Result.IsShortOfRoom of the owner's last write.
-func (c *LocationCache) IsShortOfRoom(owner cluster.AllocationID) bool {
-	_, isShort := c.shortOwners.Load(owner)
-	return isShort
-}
-
-// SetShortOfRoom records the result of a write.
-func (c *LocationCache) SetShortOfRoom(owner cluster.AllocationID, isShort bool) {
-	switch {
-	case isShort == c.IsShortOfRoom(owner):
-	case isShort:
-		c.shortOwners.Store(owner, nil)
-	default:
-		c.shortOwners.Delete(owner)
 	}
 }

@@ -1,19 +1,17 @@
 package spreading
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // Target is the allocation of a body.
@@ -25,38 +23,24 @@ type Target struct {
 }
 
 // Upload is transfer.StagedBody.Upload with a location for each blob. If a data group fails within the body's first window of
-// stripes, the body goes to the owner's group, as new blobs. After a lack of space, which costs no timeout, it first tries the other
-// data groups. A later failure fails the upload, because the body cannot be read again.
+// stripes, the body goes to the owner's group, as new blobs. A later failure fails the upload, because the body cannot be read again.
 func (p *Placer) Upload(ctx context.Context, target Target, request transfer.UploadRequest) (*transfer.StagedBody, history.ETag, error) {
-	for range target.Locations {
+	if len(target.Locations) > 0 {
 		u := &placedUpload{Target: target, ctx: ctx, placer: p, request: request, replayLimit: (p.Stager.GetWindow() + 1) * erasure.StripeSize}
 		staged, etag, err := u.stageBody()
-		hasLocationFailed := err != nil && len(u.ranges) > 0 && !u.hasReadFailed && ctx.Err() == nil
-		if hasLocationFailed {
-			p.avoidLocation(u.ranges[len(u.ranges)-1].location)
-		}
-		if !hasLocationFailed || u.size > int64(u.replayLimit) {
-			u.replay.DiscardBytes()
+		if err == nil || len(u.ranges) == 0 || u.hasReadFailed || ctx.Err() != nil {
 			return staged, etag, err
 		}
-		p.abortBody(staged)
-		if request.Body = u.replay.PrependTo(request.Body); !errors.Is(err, wire.ErrNoSpace) {
-			break
+		p.avoidLocation(u.ranges[len(u.ranges)-1].location)
+		if u.size > int64(u.replayLimit) {
+			return staged, etag, err
 		}
+		staged.ForgetBlobs(p.Stager)
+		request.Body = io.MultiReader(append(u.replay, request.Body)...)
 	}
 	staged := &transfer.StagedBody{Allocation: target.Owner}
 	etag, err := staged.Upload(ctx, request)
 	return staged, etag, err
-}
-
-// abortBody frees the remote blobs of an abandoned attempt in the background. They would otherwise stay until the staging timeout.
-func (p *Placer) abortBody(staged *transfer.StagedBody) {
-	staged.ForgetBlobs(p.Stager)
-	for _, blob := range staged.Blobs {
-		abort := router.Write{Allocation: blob.GetAllocation(staged.Allocation)}
-		abort.Submission.Operation.Changes = []history.Change{{Kind: history.ChangeAbortBlob, Blob: blob.ID}}
-		p.Router.Commit(abort, func(history.Result, error) {})
-	}
 }
 
 // placedUpload is the reader of a body. It acquires each blob's range in Read, because a staging.Placement must not block.
@@ -69,7 +53,7 @@ type placedUpload struct {
 	size          int64
 	hasReadFailed bool
 	// replay has all that was read, while size is at most replayLimit.
-	replay      transfer.Replay
+	replay      []io.Reader
 	replayLimit int
 	// ranges has a reference for each remote blob. next is that of the blob that is being read, or nil if that stays local.
 	ranges []*sharedRange
@@ -100,9 +84,9 @@ func (u *placedUpload) Read(buffer []byte) (int, error) {
 		u.acquireNextRange()
 	}
 	if u.size += int64(readCount); u.size <= int64(u.replayLimit) {
-		u.replay.RecordBytes(buffer[:readCount])
+		u.replay = append(u.replay, bytes.NewReader(bytes.Clone(buffer[:readCount])))
 	} else {
-		u.replay.DiscardBytes()
+		u.replay = nil
 	}
 	return readCount, err
 }

@@ -2,7 +2,6 @@ package staging
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -19,7 +18,8 @@ const maxSourceChanges = 64
 
 var (
 	errSourceChanged   = fmt.Errorf("%w: a rename replaced the source in each of %d attempts", wire.ErrUnavailable, maxSourceChanges)
-	errCopyUnconfirmed = fmt.Errorf("%w: the write was applied, but its content could not be confirmed", wire.ErrOutcomeUnknown)
+	errCopyUnconfirmed = fmt.Errorf("%w: the write shared content that may have changed since its check, and that could not be confirmed",
+		wire.ErrOutcomeUnknown)
 )
 
 // Router is the part of router.Router that Commit uses.
@@ -53,9 +53,6 @@ type confirmedWrite struct {
 	cancelOperation func(cause error)
 	cancelCause     error
 	operationCount  int
-	// attempt is the router's submission, as of the last confirmation. attemptCount counts those.
-	attempt      *coordinator.Submission
-	attemptCount int
 	// isStored means that the data allocations have committed the remote blobs of staged. Only confirmations use it.
 	isStored bool
 	// hasNewSource is that of the last confirmation, which sets it before its attempt begins.
@@ -67,19 +64,14 @@ type confirmedWrite struct {
 }
 
 // Commit is router.Router.Commit for any write, whose Confirm it sets. The uploads of its staged blobs must have finished.
-// The caller may set Submission.AcceptChecks.Shared if it expects no content in data allocations.
 func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, error)) (cancel func(cause error)) {
 	var staged []history.Blob
-	hasSharedContent, isInPlace := false, len(write.Submission.Operation.Changes) == 1
+	hasSharedContent := false
 	for i := range write.Submission.Operation.Changes {
 		change := &write.Submission.Operation.Changes[i]
 		staged = append(staged, change.Content.Staged...)
 		hasSharedContent = hasSharedContent || change.SharesContent()
-		isInPlace = isInPlace && change.Kind == history.ChangeWriteRanges && change.Source == change.Path
 	}
-	// A write in place makes no file depend on further stored content, so it is harmless even if that turns out to be lost.
-	write.Submission.AcceptChecks.Shared = write.Submission.AcceptChecks.Shared && hasSharedContent && isInPlace &&
-		s.hasSpareMember(write.Allocation)
 	if len(staged) == 0 && !hasSharedContent {
 		return r.Commit(write, done)
 	}
@@ -87,26 +79,19 @@ func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, 
 	w.Confirm = w.startConfirmation
 	startedAt, stateQuery := w.Submission.InitStartTime(s.env.Clock.GetElapsed()), history.Query{Kind: history.QueryState}
 	switch {
-	case !hasSharedContent, write.Submission.AcceptChecks.Shared:
+	case !hasSharedContent:
 		w.events.Run(w.commitOperation)
 	case w.Submission.BaseVersionFixed:
-		w.readAllocation(coordinator.ReadOptions{Query: stateQuery, Deadline: w.Deadline}, &w.events, w.handleState)
+		w.readAllocation(stateQuery, &w.events, w.handleState)
 	default:
-		r.GetCoordinator(w.Allocation).ReadWithBase(stateQuery, startedAt, w.Deadline, makeReadHandler(&w.events, w.handleState))
+		r.GetCoordinator(w.Allocation).ReadWithBase(stateQuery, startedAt, makeReadHandler(&w.events, w.handleState))
 	}
 	return w.cancelWrite
 }
 
-// hasSpareMember is false if shared content will need a verification of its checksums.
-func (s *Stager) hasSpareMember(allocation cluster.AllocationID) bool {
-	return wire.CountResponsiveMembers(s.env.Transport, s.env.Directory.GetGroup(allocation.Group)) > cluster.WriteQuorum
-}
-
 // readAllocation runs handle as one of events. Its result has StatusOK, or says that the file or the upload is absent.
-func (w *confirmedWrite) readAllocation(
-	options coordinator.ReadOptions, events *taskqueue.Serial, handle func(*coordinator.ReadResult, error),
-) {
-	w.router.GetCoordinator(w.Allocation).Read(options, makeReadHandler(events, handle))
+func (w *confirmedWrite) readAllocation(query history.Query, events *taskqueue.Serial, handle func(*coordinator.ReadResult, error)) {
+	w.router.GetCoordinator(w.Allocation).Read(coordinator.ReadOptions{Query: query}, makeReadHandler(events, handle))
 }
 
 func makeReadHandler(events *taskqueue.Serial, handle func(*coordinator.ReadResult, error)) func(*coordinator.ReadResult, error) {
@@ -147,9 +132,7 @@ func (w *confirmedWrite) handleResult(result history.Result, err error) {
 	isSourceChanged := result.Status == history.StatusConditionFailed && int(result.Index) >= len(w.Submission.Operation.Conditions)
 	switch {
 	case isApplied && w.hasListedPrefix, isApplied && result.Duplicate && w.hasNewSource:
-		w.confirmAppliedWrite(result, wire.AcceptChecks{Shared: true})
-	case isApplied && w.attempt != nil && w.attempt.AcceptChecks != (wire.AcceptChecks{}) && !w.attempt.IsConfirmed:
-		w.confirmAppliedWrite(result, w.attempt.AcceptChecks)
+		w.confirmAppliedCopy(result)
 	case !isSourceChanged:
 		w.endWrite(result, err)
 	case w.cancelCause != nil, w.operationCount == maxSourceChanges:
@@ -161,35 +144,21 @@ func (w *confirmedWrite) handleResult(result history.Result, err error) {
 	}
 }
 
-// confirmAppliedWrite confirms content of an operation that is decided. Its targets no longer depend on any source.
-func (w *confirmedWrite) confirmAppliedWrite(result history.Result, content wire.AcceptChecks) {
-	if w.cancelCause != nil {
-		w.endWrite(history.Result{}, fmt.Errorf("%w: %w", errCopyUnconfirmed, w.cancelCause))
-		return
-	}
+// confirmAppliedCopy confirms the targets of an operation that is decided. Their content no longer depends on any source.
+func (w *confirmedWrite) confirmAppliedCopy(result history.Result) {
 	c := w.newConfirmation(new(coordinator.Submission), router.RefusalTimeout/2, func(err error) {
 		w.events.Run(func() {
-			switch {
-			case err == nil:
-				w.endWrite(result, nil)
-			case w.cancelCause != nil:
-				w.confirmAppliedWrite(result, content)
-			case errors.Is(err, wire.ErrUnavailable) && w.env.Clock.GetElapsed() < w.RetryDeadline:
-				w.env.Clock.AfterFunc(retryInterval, func() { w.events.Run(func() { w.confirmAppliedWrite(result, content) }) })
-			default:
+			if err != nil {
 				w.endWrite(history.Result{}, fmt.Errorf("%w: %s", errCopyUnconfirmed, err.Error()))
+			} else {
+				w.endWrite(result, nil)
 			}
 		})
 	})
-	c.request.Decided, c.request.Staged = nil, nil
-	if content.Staged {
-		c.request.Staged = slices.DeleteFunc(slices.Clone(w.staged), history.Blob.IsRemote)
-	}
+	c.request.Decided = nil
 	w.cancelOperation = func(error) { c.cancelConfirmation() }
 	c.events.Run(func() {
-		if content.Shared {
-			c.resolveTargets(result.Version)
-		}
+		c.resolveTargets(result.Version)
 		c.advanceLookups()
 	})
 }

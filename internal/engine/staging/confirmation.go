@@ -18,9 +18,6 @@ import (
 // parallelLookupCount is the number of reads that a confirmation has pending at a time.
 const parallelLookupCount = 16
 
-// maxAttemptsWithReceipts allows the usual detours to a home. Later attempts ask the members, who also reveal a newer epoch.
-const maxAttemptsWithReceipts = 3
-
 // catchUpDelay is how long a confirmation waits for lagging members to catch up from their peers.
 const catchUpDelay = 500 * time.Millisecond
 
@@ -39,16 +36,13 @@ type confirmation struct {
 	// operation has the caller's conditions, and then those of the lookups.
 	operation history.Operation
 	request   coordinator.ConfirmationRequest
-	// deadline is the elapsed time at which the first request.Timeout ends.
-	deadline time.Duration
 	// lookups have not begun. pendingCount others await their answers.
 	lookups      []lookup
 	pendingCount int
 	cancelCheck  func()
 	// hasNewSource means that a lookup has found a source written or removed since the write began.
-	hasNewSource                    bool
-	hasListedPrefix                 bool
-	mayUseReceipts, hasUsedReceipts bool
+	hasNewSource    bool
+	hasListedPrefix bool
 	// done is nil once the confirmation has ended.
 	done func(error)
 }
@@ -64,7 +58,6 @@ func (w *confirmedWrite) newConfirmation(submission *coordinator.Submission, tim
 		write: w, submission: submission, operation: w.Submission.Operation, done: done, cancelCheck: func() {},
 		request: coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout},
 	}
-	c.deadline = w.env.Clock.GetElapsed() + timeout
 	c.operation.Conditions = slices.Clone(c.operation.Conditions)
 	c.request.PrefersShared = hasCheapLookups(c.operation.Changes)
 	return c
@@ -80,9 +73,6 @@ func hasCheapLookups(changes []history.Change) bool {
 // startConfirmation is a router.Confirmer.
 func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
 	c := w.newConfirmation(submission, timeout, done)
-	w.attempt = submission
-	w.attemptCount++
-	c.mayUseReceipts = w.attemptCount <= maxAttemptsWithReceipts
 	if w.decided != nil {
 		// A member takes a committed fragment only once it has the history that names it.
 		timer := w.env.Clock.AfterFunc(catchUpDelay, func() { w.router.GetCoordinator(w.Allocation).RecoverIfQuorumLags(w.decided.Version) })
@@ -92,8 +82,7 @@ func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, t
 		}
 	}
 	startChecks := func() {
-		needsVerification := w.decided != nil && c.request.PrefersShared && !w.stager.hasSpareMember(w.Allocation)
-		if w.hasLocations || needsVerification {
+		if w.hasLocations {
 			c.events.Run(c.startLookups)
 		} else {
 			c.events.Run(c.checkContent)
@@ -110,15 +99,7 @@ func (c *confirmation) cancelConfirmation() {
 	})
 }
 
-// checkContent leaves content that was just staged to the Accept, unless other content needs a round anyway.
 func (c *confirmation) checkContent() {
-	if w := c.write; c.mayUseReceipts && w.decided == nil {
-		if epoch := w.stager.findReceiptEpoch(w.Allocation, c.request.Staged); epoch != 0 {
-			c.hasUsedReceipts = true
-			c.endConfirmation(epoch, nil)
-			return
-		}
-	}
 	c.cancelCheck = ConfirmAllGroups(c.write.env, c.request, func(epoch cluster.Epoch, err error) {
 		c.events.Run(func() {
 			if !errors.Is(err, coordinator.ErrContentIncomplete) {
@@ -155,16 +136,12 @@ func (c *confirmation) advanceLookups() {
 		c.endConfirmation(0, fmt.Errorf("%w: %w", errTooManySources, err))
 		return
 	}
-	env := c.write.env
-	remainingTime := coordinator.ExtendDeadline(env, c.write.Allocation.Group, c.deadline) - env.Clock.GetElapsed()
-	c.request.Timeout = max(remainingTime, coordinator.ContactDelay)
 	c.checkContent()
 }
 
 func (c *confirmation) startLookup(started lookup) {
 	c.pendingCount++
-	options := coordinator.ReadOptions{Query: started.query, Deadline: c.deadline}
-	c.write.readAllocation(options, &c.events, func(result *coordinator.ReadResult, err error) {
+	c.write.readAllocation(started.query, &c.events, func(result *coordinator.ReadResult, err error) {
 		c.pendingCount--
 		if err != nil {
 			c.endConfirmation(0, err)
@@ -188,7 +165,6 @@ func (c *confirmation) endConfirmation(epoch cluster.Epoch, err error) {
 			epoch = cmp.Or(w.env.Directory.GetGroup(w.Allocation.Group), &cluster.Group{}).Epoch
 		}
 		c.submission.ConfirmedEpoch, c.submission.Operation.Conditions = epoch, c.operation.Conditions
-		c.submission.AcceptChecks = wire.AcceptChecks{Staged: c.hasUsedReceipts, Shared: c.write.Submission.AcceptChecks.Shared}
 		c.write.hasListedPrefix = c.hasListedPrefix
 		c.write.hasNewSource = c.hasNewSource
 		c.write.hasUnguardedAttempt = c.write.hasUnguardedAttempt || c.request.Decided != nil

@@ -39,6 +39,7 @@ func (c *confirmation) resolveSharedContent() {
 // resolveTargets adds the lookups of the extents that the operation's copies and restored prefixes made current at version.
 // The confirmation before the last attempt has covered its other changes.
 func (c *confirmation) resolveTargets(version uint64) {
+	c.request.Staged = nil
 	for _, change := range c.operation.Changes {
 		switch change.Kind {
 		case history.ChangeCopy, history.ChangeWriteRanges, history.ChangeRename:

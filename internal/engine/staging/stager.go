@@ -1,8 +1,8 @@
 // Package staging has the steps of a write whose content does not travel with its batch.
 //
 // An Upload sends the stripes of a blob to the members, and the Stager keeps them there until the commit. Their
-// acknowledgements confirm nothing, because a member may lose its disk afterwards. Commit therefore confirms that a write quorum
-// holds all content that the write makes current, staged or shared: before each attempt, or by the replies to its Accept.
+// acknowledgements are only flow control, because a member may lose its disk afterwards. Commit therefore confirms,
+// before each attempt, that a write quorum holds all content that the write makes current, staged or shared.
 //
 // The package performs no I/O, starts no goroutine and reads no clock. Package transfer connects it to a stream.
 package staging
@@ -29,12 +29,9 @@ const (
 type Stager struct {
 	env *wire.Environment
 	*coordinator.StagingRepairer
-	receipts receipts
 	// uploadCount is the number of unfinished uploads, and stripeCount that of the stripes which wait for their quorum.
 	uploadCount, stripeCount atomic.Int64
-	// admittedCount is stripeCount with the stripes that are being encoded.
-	admittedCount atomic.Int64
-	nodes         sync.Map // cluster.NodeID to *nodeLoad
+	nodes                    sync.Map // cluster.NodeID to *nodeLoad
 }
 
 // nodeLoad describes the Stage calls to one node.
@@ -46,7 +43,7 @@ type nodeLoad struct {
 
 // NewStager returns a stager. One whose blobs are all forgotten needs no cleanup.
 func NewStager(env *wire.Environment) *Stager {
-	return &Stager{env: env, StagingRepairer: coordinator.NewStagingRepairer(env), receipts: receipts{blobs: map[blobKey]*blobReceipts{}}}
+	return &Stager{env: env, StagingRepairer: coordinator.NewStagingRepairer(env)}
 }
 
 func (s *Stager) getNodeLoad(node cluster.NodeID) *nodeLoad {
@@ -67,10 +64,6 @@ func (s *Stager) CountPendingFragments(group *cluster.Group) (count int64) {
 
 // GetWindow returns the number of stripes that an upload may have in flight at present.
 func (s *Stager) GetWindow() int {
-	if s.admittedCount.Load() < SharedWindow {
-		// Uploads that are short, or wait for their input, leave their share to the others.
-		return MaxWindow
-	}
 	return min(max(SharedWindow/max(int(s.uploadCount.Load()), 1), 1), MaxWindow)
 }
 

@@ -66,7 +66,6 @@ func (u *Upload) AddStripe(size int, admit func(*Stripe, error)) {
 		blob.Size += int64(size)
 		stripe.allocation, stripe.endOffset = blob.GetAllocation(u.allocation), blob.Size
 		u.window = append(u.window, stripe)
-		u.stager.admittedCount.Add(1)
 		admit(stripe, nil)
 	})
 }
@@ -80,7 +79,7 @@ func (u *Upload) beginBlob() {
 		blob = history.Blob{ID: u.stager.env.IDs.NewBlobID()}
 	}
 	u.blobs = append(u.blobs, blob)
-	u.stager.beginBlob(blob.GetAllocation(u.allocation), blob.OmitLocation())
+	u.stager.TrackBlob(blob.GetAllocation(u.allocation), blob.OmitLocation())
 }
 
 // Finish calls done once every stripe has ended. Without an error, a write quorum has acknowledged each of them.
@@ -129,7 +128,6 @@ func (u *Upload) advanceWindow() {
 
 // endStripe records a failure first, so that no failed stripe enters the staged prefix.
 func (u *Upload) endStripe(stripe *Stripe, err error) {
-	u.stager.admittedCount.Add(-1)
 	if err != nil {
 		u.Cancel(err)
 	}

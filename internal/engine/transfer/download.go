@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/wait"
@@ -36,14 +37,8 @@ var fetchCount, readAheadCount atomic.Int64
 // further ones are small, because each of a burst of receivers that stall would otherwise hold a stripe.
 var largeSegmentCount atomic.Int64
 
-// fetchLatency covers all groups, because a process may read from each only rarely.
-var fetchLatency coordinator.FetchLatency
-
-// slotOffset makes the readers of one file use all ten members. A process takes the same 6 for a stripe each time, which have cached it.
-var slotOffset = rand.Uint64()
-
-// HasSpaceForStripe reports whether a read may return a stripe with its metadata.
-func HasSpaceForStripe() bool { return largeSegmentCount.Load() < staging.SharedWindow }
+// decodeBuffers are used only during the reconstruction of a stripe, so all downloads share them.
+var decodeBuffers = makeFreeList(stripePool)
 
 // zeros is the content of holes.
 var zeros [erasure.StripeSize]byte
@@ -59,9 +54,7 @@ type Download struct {
 	mutex sync.Mutex
 	// unrequested has the bytes that no segment covers yet.
 	unrequested []history.Extent
-	// prefetched, unless nil, has fragments of all of unrequested.
-	prefetched *erasure.Range
-	inFlight   []*segment
+	inFlight    []*segment
 	// current holds the buffers of the bytes that ReadSegment returned last.
 	current    *segment
 	advancedAt time.Duration
@@ -83,26 +76,23 @@ type segment struct {
 	isLarge bool
 
 	isFetched chan struct{}
-	// content is nil for a hole. unread aliases its buffers.
-	content *erasure.Range
-	unread  [][]byte
-	err     error
+	// unread aliases payloads.
+	unread   [][]byte
+	payloads [cluster.MemberCount][]byte
+	err      error
 }
 
-// NewDownload returns a download that owns extents. If it may stop early, the read-ahead grows with its progress, from 1 stripe.
+// NewDownload returns a download that owns extents. The read-ahead grows with its progress, from 1 stripe if it may stop early.
 func NewDownload(
 	ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool,
 ) *Download {
-	d := &Download{env: env, allocation: allocation, unrequested: extents, window: staging.MaxWindow}
+	d := &Download{env: env, allocation: allocation, unrequested: extents, window: minReadAhead}
 	if mayStopEarly {
 		d.window = 1
 	}
 	d.ctx, d.cancel = context.WithCancel(ctx)
 	return d
 }
-
-// SetPrefetched passes the download the coordinator.ReadResult.Stripe of its only extent. It must precede ReadSegment.
-func (d *Download) SetPrefetched(content *erasure.Range) { d.prefetched = content }
 
 // ReadSegment returns the next verified bytes, which are valid until the next call or Close, or io.EOF. An error is final.
 func (d *Download) ReadSegment() ([]byte, error) {
@@ -127,11 +117,7 @@ func (d *Download) advanceSegment() error {
 		d.inFlight = append(d.inFlight, next)
 		fetchCount.Add(1)
 		readAheadCount.Add(1)
-		if next.content != nil && next.content.IsCompleteWith(0) {
-			d.fetchSegment(next)
-		} else {
-			go d.fetchSegment(next)
-		}
+		go d.fetchSegment(next)
 	}
 	d.window = min(2*d.window, staging.MaxWindow)
 	if len(d.inFlight) == 0 {
@@ -231,9 +217,8 @@ func (s *segment) releaseCount() {
 }
 
 func (s *segment) releasePayloads() {
-	if s.content != nil {
-		s.content.ReleaseBuffers()
-	}
+	bufferpool.Release(s.payloads[:]...)
+	clear(s.payloads[:])
 }
 
 func (d *Download) takeSegment() *segment {
@@ -241,7 +226,7 @@ func (d *Download) takeSegment() *segment {
 	start := extent.Offset % erasure.StripeSize
 	length := min(extent.Length, erasure.StripeSize-start)
 	isLarge := length > stalledShardCount*erasure.ShardSize
-	if d.recoveryBytes > 0 || (isLarge && d.prefetched == nil && !HasSpaceForStripe()) {
+	if d.recoveryBytes > 0 || (isLarge && largeSegmentCount.Load() >= staging.SharedWindow) {
 		length, isLarge = min(length, stalledShardCount*erasure.ShardSize-start%erasure.ShardSize), false
 		d.recoveryBytes -= length
 	} else if isLarge {
@@ -251,7 +236,6 @@ func (d *Download) takeSegment() *segment {
 		blob: extent.Blob, stripe: uint32(extent.Offset / erasure.StripeSize),
 		start: int(start), end: int(start + length), isLarge: isLarge, isFetched: make(chan struct{}),
 	}
-	taken.content, d.prefetched = d.prefetched, nil
 	extent.Offset += length
 	extent.Length -= length
 	if extent.Length == 0 {
@@ -263,34 +247,41 @@ func (d *Download) takeSegment() *segment {
 func (d *Download) fetchSegment(s *segment) {
 	defer close(s.isFetched)
 	defer fetchCount.Add(-1)
-	extent := s.makeExtent(s.start)
-	if extent.IsHole() {
+	if extent := s.makeExtent(s.start); extent.IsHole() {
 		s.unread = [][]byte{zeros[s.start:s.end]}
 		return
 	}
-	if s.content == nil {
-		s.content = extent.MakeRange()
-	}
-	firstSlot := cluster.Slot((slotOffset + s.content.Blob.Sequence + uint64(s.content.Stripe)*cluster.DataCount) % cluster.MemberCount)
-	s.unread, s.err = FetchRange(d.ctx, d.env, d.allocation, s.blob.GetAllocation(d.allocation), s.content, firstSlot)
-}
-
-// FetchRange completes content from the allocation that stores that blob of owner, and returns the result of its Decode.
-func FetchRange(
-	ctx context.Context, env *wire.Environment, owner, allocation cluster.AllocationID, content *erasure.Range, firstSlot cluster.Slot,
-) ([][]byte, error) {
+	stripeSize := erasure.GetStripeSize(s.blob.Size, s.stripe)
+	shardSize := erasure.GetShardSize(stripeSize)
 	request := coordinator.StripeRequest{
-		Allocation: allocation, Range: content, Class: wire.ClassBulk, Latency: &fetchLatency, FirstSlot: firstSlot,
+		Allocation: s.blob.GetAllocation(d.allocation), Blob: s.blob.ID, Stripe: s.stripe, Class: wire.ClassBulk, Payloads: &s.payloads,
 	}
-	_, err := wait.ForCallback(ctx, func(done func(struct{}, error)) {
-		coordinator.FetchFileStripe(env, owner, request, func(err error) { done(struct{}{}, err) })
-	})
+	for slot := s.start / shardSize; slot*shardSize < s.end; slot++ {
+		request.Needed.Add(cluster.Slot(slot))
+	}
+	if request.Needed.Count() == cluster.DataCount {
+		request.Needed = 0
+	}
+	fragments, err := wait.ForCallback(d.ctx, func(done func(*erasure.Fragments, error)) { coordinator.FetchStripe(d.env, request, done) })
+	s.err = err
 	if err != nil {
-		return nil, err
+		return
 	}
-	parts, err := content.Decode()
-	if err != nil {
-		return nil, fmt.Errorf("%w: decode stripe %d of blob %v: %w", wire.ErrUnavailable, content.Stripe, content.Blob, err)
+	s.unread = erasure.SliceData(fragments, stripeSize, s.start, s.end)
+	if s.unread != nil {
+		return
 	}
-	return parts, nil
+	decoded := decodeBuffers.acquireBuffer()
+	defer decodeBuffers.releaseBuffer(decoded)
+	if _, err := erasure.Decode((*decoded)[:0], fragments, stripeSize); err != nil {
+		s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", wire.ErrUnavailable, s.stripe, s.blob.ID, err)
+	}
+	s.releasePayloads()
+	// A receiver that stalls keeps the buffer that it is reading, so none is larger than a shard.
+	for shard := range slices.Chunk((*decoded)[s.start:s.end], erasure.ShardSize) {
+		buffer := bufferpool.Acquire(len(shard))
+		copy(buffer, shard)
+		s.payloads[len(s.unread)] = buffer
+		s.unread = append(s.unread, buffer)
+	}
 }

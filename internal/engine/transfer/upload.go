@@ -45,8 +45,6 @@ type UploadRequest struct {
 	StripesPerBlob uint32
 	// Placement, unless nil, may put blobs in data allocations.
 	Placement staging.Placement
-	// AfterBody, unless nil, runs at the end of Body, while the last stripes are in transit to location.
-	AfterBody func(location cluster.AllocationID, size int64)
 }
 
 // pipeline feeds a staging.Upload: the caller reads, one goroutine for each stripe encodes, and one hashes in order.
@@ -56,8 +54,6 @@ type pipeline struct {
 	unhashed    chan bodyStripe
 	omitsDigest bool
 	space       reservation
-	// location is that of the last blob.
-	location cluster.AllocationID
 
 	stripeBuffers, fragmentBuffers freeList
 }
@@ -92,8 +88,6 @@ func (b *StagedBody) Upload(ctx context.Context, request UploadRequest) (history
 	go func() { hashed <- p.hashStripes(request.ComputeMD5) }()
 	if err := p.readStripes(ctx, request.Body); err != nil {
 		p.upload.Cancel(err)
-	} else if request.AfterBody != nil && b.Size > 0 {
-		request.AfterBody(p.location, b.Size)
 	}
 	close(p.unhashed)
 	p.upload.Finish(func(err error) { finished <- err })
@@ -136,7 +130,6 @@ func (p *pipeline) readStripes(ctx context.Context, body io.Reader) error {
 		}
 		p.unhashed <- read
 		if added.Index == 0 {
-			p.location = added.GetAllocation()
 			if err := p.space.moveToBlob(ctx, added, p.body.Size-int64(length)); err != nil {
 				return err
 			}

@@ -36,8 +36,7 @@ func (u *Upload) StoreContent(
 	}
 	stored := &plan.Stored{Path: u.GetStoredPath(file), Mode: metadata.Mode}
 	options.Attributes = metadata.EncodeForNewContent(stored.Path, cmp.Or(file.Stored, stored).Attributes)
-	options.BeforeCommit = func(sent *client.Content) error {
-		stored.ContentID = sent.Digest
+	options.BeforeCommit = func(*client.Content) error {
 		beforeCommit()
 		return body.checkUnchanged()
 	}
@@ -54,7 +53,7 @@ func (u *Upload) StoreContent(
 		if err := put(); err != nil {
 			return err
 		}
-		file.Local.Digest, file.Stored = body.getDigest(), stored
+		file.Local.Digest, file.Stored, stored.ETag = body.getDigest(), stored, result.ETag
 		u.recordWrite(file, result.Version)
 		return nil
 	})

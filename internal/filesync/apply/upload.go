@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"io"
 	"maps"
@@ -152,7 +153,7 @@ func (u *Upload) uploadFile(ctx context.Context, file *plan.File) (version uint6
 		Condition: u.makeCondition(file), Size: file.Local.Size, ComputeMD5: true,
 		Attributes: metadata.EncodeForNewContent(stored.Path, cmp.Or(file.Stored, stored).Attributes),
 		BeforeCommit: func(sent *client.Content) error {
-			stored.ContentID = sent.Digest
+			stored.ETag = hex.EncodeToString(sent.MD5)
 			if file.Source == file && body.getDigest() == file.Base.Local.Digest {
 				maps.Copy(sent.Attributes, metadata.EncodeForSameContent(file.Stored.Attributes))
 			}
@@ -180,7 +181,7 @@ func (u *Upload) copySource(ctx context.Context, file *plan.File) (version uint6
 	if batch == nil {
 		batch = u.Allocation.NewBatch()
 	}
-	stored := &plan.Stored{Path: u.GetStoredPath(file), Mode: metadata.Mode, ContentID: source.ContentID}
+	stored := &plan.Stored{Path: u.GetStoredPath(file), Mode: metadata.Mode, ETag: source.ETag}
 	batch.Copy(source.Path, stored.Path, client.CopyOptions{
 		Source: client.Condition{IfVersion: source.Version}, Target: u.makeCondition(file),
 		ReplaceAttributes: true, Attributes: metadata.EncodeForSameContent(source.Attributes),

@@ -94,13 +94,10 @@ func FindWriter(path string) (isFound, isKnown bool) {
 	return isFound, isFound || err == nil
 }
 
-// listWritablePaths returns the files that the visible processes have open for writing, or nil without /proc.
+// listWritablePaths returns the files that the visible processes have open for writing.
 func listWritablePaths() map[string]bool {
-	links, _ := filepath.Glob("/proc/[0-9]*/fd/*")
-	if len(links) == 0 {
-		return nil
-	}
 	paths := map[string]bool{}
+	links, _ := filepath.Glob("/proc/[0-9]*/fd/*")
 	for _, link := range links {
 		if target, err := os.Readlink(link); err == nil && filepath.IsAbs(target) {
 			// The permissions of the link are the access mode of the descriptor.

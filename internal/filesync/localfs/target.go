@@ -23,15 +23,6 @@ var (
 		"use another filesystem, or --force")
 )
 
-// unknownWriterError is the ErrOpenForWriting of a system that shows no writers, such as macOS.
-type unknownWriterError struct{}
-
-func (unknownWriterError) Unwrap() error { return ErrOpenForWriting }
-
-func (unknownWriterError) Error() string {
-	return "this system does not show whether a program has it open for writing; move or delete it first, or fetch into a working copy"
-}
-
 // Target is a local name that a download creates, replaces or deletes.
 type Target struct {
 	Parent *os.Root
@@ -120,12 +111,7 @@ func (t *Target) checkUnchanged() (*plan.Local, error) {
 		return current, nil // The trash keeps the later writes.
 	}
 	isOpen, isKnown := FindWriter(t.getPath(t.Name))
-	if !isKnown && t.Writers != nil && t.ReserveTrash == nil {
-		if isOpen, isKnown = t.Writers.findWriter(t.getPath(t.Name)); !isKnown {
-			return current, unknownWriterError{}
-		}
-	}
-	if isOpen {
+	if isOpen || (!isKnown && t.Writers != nil && t.ReserveTrash == nil && t.Writers.hasWriter(t.getPath(t.Name))) {
 		return current, ErrOpenForWriting
 	}
 	return current, nil

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
-	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -188,25 +187,6 @@ func TestOpenFileIsNotReplacedWithoutATrash(t *testing.T) {
 		_, isKnown := FindWriter(target.getPath("file"))
 		require.Equal(t, hasLeases, isKnown)
 	}
-}
-
-// Neither a lease nor a search gives an answer, as on macOS.
-func TestFileWithUnknownWritersIsReplacedOnlyWithATrash(t *testing.T) {
-	disableSystemCall(t, unix.SYS_FSTATFS)
-	target, file := openWithoutTrash(t, os.O_WRONLY)
-	target.Writers.expiresAt = time.Now().Add(time.Hour)
-	_, err := target.ReplaceFile(makeContent("download", nil))
-	require.ErrorIs(t, err, unknownWriterError{})
-	require.ErrorIs(t, target.RemoveFile(), ErrOpenForWriting)
-	requireOnlyFile(t, target.getPath("file"), "old")
-
-	trashPath := t.TempDir() + "/file"
-	target.ReserveTrash = func(...*plan.Local) (string, error) { return trashPath, nil }
-	_, replaceErr := target.ReplaceFile(makeContent("download", nil))
-	_, err = file.WriteString("later save")
-	require.NoError(t, errors.Join(replaceErr, err))
-	requireOnlyFile(t, target.getPath("file"), "download")
-	requireOnlyFile(t, trashPath, "later save")
 }
 
 func TestKnownBugWriteOfAnInvisibleWriterIsLostWithoutATrash(t *testing.T) {

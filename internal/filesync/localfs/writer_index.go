@@ -16,8 +16,7 @@ type WriterIndex struct {
 	expiresAt time.Time
 }
 
-// findWriter is FindWriter by a search. The result is unknown if the system lists no open files.
-func (w *WriterIndex) findWriter(path string) (isFound, isKnown bool) {
+func (w *WriterIndex) hasWriter(path string) bool {
 	resolved, _ := ResolveDirectory(path)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -25,5 +24,5 @@ func (w *WriterIndex) findWriter(path string) (isFound, isKnown bool) {
 		w.paths = listWritablePaths()
 		w.expiresAt = time.Now().Add(searchReuseFactor * time.Since(startedAt))
 	}
-	return w.paths[resolved], w.paths != nil
+	return w.paths[resolved]
 }

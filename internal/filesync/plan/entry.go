@@ -79,7 +79,7 @@ func (f *File) ResolveIntent() {
 }
 
 func (f *File) makeBase() *Base {
-	base := &Base{Local: *f.Local, Version: f.Stored.Version, ContentID: f.Stored.ContentID, StoredMode: f.Stored.Mode}
+	base := &Base{Local: *f.Local, Version: f.Stored.Version, ETag: f.Stored.ETag, StoredMode: f.Stored.Mode}
 	if base.Local.Digest == (Digest{}) && f.Base != nil && f.Local.HasSameStat(&f.Base.Local) {
 		base.Local.Digest = f.Base.Local.Digest
 	}
@@ -113,12 +113,6 @@ func (e *Entry) archiveBase(isFetch bool) {
 	for index := range e.Earlier {
 		e.Earlier[index].PrecedesFetch = e.Earlier[index].PrecedesFetch || isFetch
 	}
-}
-
-// HasStoredContent reports whether the file had the content with digest on both sides at some time.
-func (e *Entry) HasStoredContent(digest Digest) bool {
-	isEarlier := slices.ContainsFunc(e.Earlier, func(earlier EarlierBase) bool { return earlier.Digest == digest })
-	return isEarlier || (e.Base != nil && e.Base.Local.Digest == digest)
 }
 
 // AllowContent makes a local file with digest an edit, although an EarlierBase has that content.

@@ -51,11 +51,8 @@ func (l *Local) HasSameStat(other *Local) bool {
 type Stored struct {
 	Path    string
 	Version uint64
-	// ContentID is equal only for equal content. An MD5 ETag is not: different files can have the same one.
-	ContentID string
-	// ETag and Digest are those of client.FileInfo.
-	ETag, Digest string
-	Size         int64
+	ETag    string
+	Size    int64
 	// Mode has the type, and if HasMode also the permissions.
 	Mode    fs.FileMode
 	HasMode bool
@@ -69,8 +66,8 @@ type Stored struct {
 type Base struct {
 	Local   Local
 	Version uint64
-	// ContentID is that of Stored, or empty if it is unknown.
-	ContentID  string
+	// ETag is empty if it is unknown.
+	ETag       string
 	StoredMode fs.FileMode
 }
 

@@ -74,7 +74,7 @@ func makeModelLocal(file modelFile) *Local {
 
 func makeModelStored(file modelFile) *Stored {
 	return &Stored{
-		Version: uint64(file.stamp), ContentID: fmt.Sprint(file.content), Size: 1, Mode: 0o644, HasMode: true,
+		Version: uint64(file.stamp), ETag: fmt.Sprint(file.content), Size: 1, Mode: 0o644, HasMode: true,
 		ModTime: Timestamp{Seconds: file.modTime}, HasModTime: true,
 	}
 }

@@ -62,8 +62,6 @@ type Record struct {
 	owners map[string]*store
 	// directories has each existing directory as this command first saw it.
 	directories map[string]localfs.Directory
-	// outerTrashes caches findOuterTrash, so that all files of a command share one batch.
-	outerTrashes map[string]*Trash
 
 	saveMutex   sync.Mutex // orders the calls of Save, and guards the fields below
 	filesystems []*os.File
@@ -73,7 +71,7 @@ type Record struct {
 func newRecord(location Location, options Options) (*Record, error) {
 	resolved, err := location.resolvePairing()
 	r := &Record{location: location, options: options, pairing: resolved, directories: map[string]localfs.Directory{}}
-	r.scope, r.outerTrashes = r.getLocalPath(location.Name), map[string]*Trash{}
+	r.scope = r.getLocalPath(location.Name)
 	return r, err
 }
 
@@ -116,9 +114,6 @@ func (r *Record) openTopStore(ctx context.Context) (bool, error) {
 	r.stores, r.trashes, r.owners = []*store{top}, []*Trash{top.trash}, map[string]*store{}
 	for parent := range plan.IterateParents(r.pairing.directory + "/") {
 		r.owners[parent] = top
-		if len(parent) > len(top.directory) && hasStore(parent) { // A merged working copy has left its trash there.
-			r.trashes = append(r.trashes, &Trash{root: parent})
-		}
 	}
 	if err := r.loadStore(top); err != nil {
 		return false, err

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -22,8 +23,6 @@ const (
 	trashName = "trash"
 	// batchTimeLayout begins the name of a command's directory in the trash, which ends with a random part.
 	batchTimeLayout = "until-20060102T150405Z-"
-	// editsSuffix ends the name of a directory whose files stay until their expiry, because no allocation has their content.
-	editsSuffix = "-edits"
 	// indexSuffix names the file beside that directory that has a line of indexFormat for each expected state of its files.
 	indexSuffix = ".index"
 	indexFormat = "%q %d %d %d %x\n"
@@ -31,27 +30,16 @@ const (
 
 // Trash keeps the inodes that downloads have replaced or deleted, because a program may still write to one.
 type Trash struct {
-	root, batchSuffix string
+	root string
 
 	mutex sync.Mutex // guards the fields below
 	// batch is the directory of this command, and isCreated has the local directories that it mirrors.
 	batch     string
 	isCreated map[string]bool
-	edits     *Trash
-}
-
-// GetEditTrash returns the part of t that does not yield its space.
-func (t *Trash) GetEditTrash() *Trash {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.edits == nil {
-		t.edits = &Trash{root: t.root, batchSuffix: editsSuffix}
-	}
-	return t.edits
 }
 
 // GetTrash returns the trash for the files of localPath's directory, or nil. For a Location without a record,
-// that is the trash of any working copy around it.
+// that is the trash of any working copy around it, if UseExisting has opened it.
 func (r *Record) GetTrash(localPath string) *Trash {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -59,21 +47,16 @@ func (r *Record) GetTrash(localPath string) *Trash {
 	if owner := r.owners[directory]; owner.lock != nil {
 		return owner.trash
 	}
-	return r.findOuterTrash(directory)
-}
-
-func (r *Record) findOuterTrash(directory string) *Trash {
-	trash, isCached := r.outerTrashes[directory]
-	switch {
-	case isCached:
-	case hasStore(directory) && unix.Access(getStorePath(directory, databaseName), unix.W_OK) == nil:
-		trash = &Trash{root: directory}
-		r.trashes = append(r.trashes, trash)
-	case directory != "" && !r.statDirectory(directory).IsMountRoot:
-		trash = r.findOuterTrash(plan.GetParentName(directory))
+	for ; r.options.Mode == UseExisting; directory = plan.GetParentName(directory) {
+		if hasStore(directory) && unix.Access(getStorePath(directory, databaseName), unix.W_OK) == nil {
+			r.trashes = append(r.trashes, &Trash{root: directory})
+			return r.trashes[len(r.trashes)-1]
+		}
+		if directory == "" || r.statDirectory(directory).IsMountRoot {
+			break
+		}
 	}
-	r.outerTrashes[directory] = trash
-	return trash
+	return nil
 }
 
 // ReservePath returns the path to which the file at localPath moves. Any state of it other than states is a LateWrite.
@@ -81,7 +64,7 @@ func (t *Trash) ReservePath(localPath string, retention time.Duration, states ..
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.batch == "" {
-		batch := getStorePath(t.root, trashName+"/"+time.Now().Add(retention).UTC().Format(batchTimeLayout)+rand.Text()[:8]+t.batchSuffix)
+		batch := getStorePath(t.root, trashName) + "/" + time.Now().Add(retention).UTC().Format(batchTimeLayout) + rand.Text()[:8]
 		if err := errors.Join(createMirror(getStorePath(t.root, trashName), t.root), createMirror(batch, t.root)); err != nil {
 			return "", err
 		}
@@ -150,7 +133,7 @@ func (r *Record) FindLateWrites() (writes []LateWrite) {
 }
 
 // ShrinkTrash deletes the expired files, and then the oldest ones while a trash exceeds the free space that neededBytes would leave.
-// It keeps each file that is modified or open for writing, and unexpired edits. What it fails to delete only takes space.
+// It keeps each file that is modified or open for writing. What it fails to delete only takes space.
 func (r *Record) ShrinkTrash(neededBytes int64) {
 	for _, t := range r.trashes {
 		var filesystem unix.Statfs_t
@@ -163,7 +146,7 @@ func (r *Record) ShrinkTrash(neededBytes int64) {
 			for _, states := range index {
 				spareBytes -= states[0].Size
 			}
-			if !isExpired && (spareBytes >= 0 || strings.HasSuffix(batch, editsSuffix)) {
+			if !isExpired && spareBytes >= 0 {
 				continue
 			}
 			if removeUnmodified(batch, "", index, isExpired) {
@@ -238,7 +221,7 @@ func isModified(path string, states []plan.Local, readsContent bool) bool {
 	for _, state := range states {
 		isEqual := state.Size == current.Size && state.ModTime == current.ModTime
 		if state.Size == current.Size && state.Digest != (plan.Digest{}) && (readsContent || !isEqual) {
-			isEqual = localfs.HashContent(path, 0) == state.Digest
+			isEqual = localfs.HashContent(path, 0, io.Discard) == state.Digest
 		}
 		if isEqual {
 			return false

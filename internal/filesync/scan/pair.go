@@ -2,9 +2,7 @@
 package scan
 
 import (
-	"cmp"
 	"io/fs"
-	"strconv"
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
@@ -84,9 +82,8 @@ func (p *Pair) NewStoredFile(info *client.FileInfo) *plan.File {
 		file.Name = strings.TrimSuffix(file.Name, "/")
 	}
 	file.Stored = &plan.Stored{
-		Path: info.Path, Version: info.Version, ETag: info.ETag, Digest: info.Digest, Size: info.Size,
-		ContentID: cmp.Or(info.Digest, info.ETag+"@"+strconv.FormatUint(info.ContentVersion, 10)),
-		Mode:      metadata.Mode, HasMode: metadata.HasMode, Attributes: info.Attributes,
+		Path: info.Path, Version: info.Version, ETag: info.ETag, Size: info.Size,
+		Mode: metadata.Mode, HasMode: metadata.HasMode, Attributes: info.Attributes,
 	}
 	if !metadata.ModTime.IsZero() {
 		file.Stored.ModTime, file.Stored.HasModTime = plan.MakeTimestamp(metadata.ModTime), true

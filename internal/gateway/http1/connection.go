@@ -28,10 +28,9 @@ const (
 
 // connection is used by one goroutine at a time, except for closeIfIdle.
 type connection struct {
-	server                    *server
-	orderNumber, requestCount uint64
-	acceptTime                time.Time
-	socket                    socket
+	server *server
+	number uint64
+	socket socket
 	// stream is socket, or TLS on it.
 	stream net.Conn
 	reader *bufio.Reader
@@ -39,8 +38,6 @@ type connection struct {
 	isIdle atomic.Bool
 	// progressTime is when the deadline was last moved.
 	progressTime time.Time
-	// idleTime is when the wait for the current request began.
-	idleTime time.Time
 
 	parser   requestParser
 	request  Request
@@ -61,7 +58,7 @@ func newConnection(s *server, accepted net.Conn) *connection {
 func (c *connection) serveRequests(lifetime context.Context) {
 	ctx, cancel := context.WithCancel(lifetime)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = c.socket.Close() })
+	context.AfterFunc(ctx, func() { c.socket.Close() })
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.server.Logger.Error("request handler panicked", "cause", cause, "stack", string(debug.Stack()))
@@ -115,14 +112,13 @@ func (c *connection) runIdle(wait func()) bool {
 
 func (c *connection) closeIfIdle() {
 	if c.isIdle.Swap(false) {
-		_ = c.socket.Close()
+		c.socket.Close()
 	}
 }
 
 // waitForRequest reports whether the first byte of a request has arrived.
 func (c *connection) waitForRequest() bool {
 	err := os.ErrDeadlineExceeded
-	c.idleTime = time.Now()
 	c.socket.TimeNextRead()
 	return c.runIdle(func() {
 		for waited := time.Duration(0); err != nil && errors.Is(err, os.ErrDeadlineExceeded) &&
@@ -146,8 +142,7 @@ func (c *connection) serveRequest(ctx context.Context) bool {
 		}
 		return false
 	}
-	c.requestCount++
-	c.request.ArrivalTime, c.request.connection = c.findHeaderArrival(), c
+	c.request.ArrivalTime, c.request.ConnectionNumber = c.findHeaderArrival(), c.number
 	c.response.reset()
 	c.body = newBody(c)
 	c.request.Body, c.request.IsTLS, c.request.socket = &c.body, c.server.TLS != nil, &c.socket

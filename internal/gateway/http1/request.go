@@ -29,6 +29,8 @@ type Request struct {
 	RawQuery string
 	Host     string
 	Header   Header
+	// ConnectionNumber rises in the order in which the server accepts connections.
+	ConnectionNumber uint64
 	// ContentLength is -1 for a chunked body.
 	ContentLength int64
 	// Body returns io.EOF only at the declared end. Its first read answers "Expect: 100-continue".
@@ -40,23 +42,12 @@ type Request struct {
 	ArrivalTime time.Time
 
 	socket                            *socket
-	connection                        *connection
 	isLast, isLegacy, expectsContinue bool
 	isUnauthenticated                 bool
 }
 
 // MarkUnauthenticated ends the connection within about Config.StallTimeout of the response, whatever the peer sends.
 func (r *Request) MarkUnauthenticated() { r.isLast, r.isUnauthenticated = true, true }
-
-// AssignOrderNumber returns a number that rises in the order in which requests begin. A request for which its client has opened
-// the connection begins with that. Any other begins with this call, because a proxy uses its idle connections in any order.
-func (r *Request) AssignOrderNumber() uint64 {
-	c := r.connection
-	if c.requestCount == 1 && (r.isLast || r.ArrivalTime.Sub(c.acceptTime) < maxArrivalError) {
-		return c.orderNumber
-	}
-	return c.server.lastOrderNumber.Add(1)
-}
 
 // HasPeerClosed reports whether the client has closed the connection, or its own output.
 func (r *Request) HasPeerClosed() bool { return r.socket != nil && r.socket.HasPeerClosed() }

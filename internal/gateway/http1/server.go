@@ -53,11 +53,10 @@ type server struct {
 	logLimiter *rate.Limiter
 	goroutines sync.WaitGroup
 	pauses     pauseDetector
-	// lastOrderNumber is shared by connections and Request.AssignOrderNumber.
-	lastOrderNumber atomic.Uint64
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
+	mutex         sync.Mutex
+	connections   map[*connection]struct{}
+	acceptedCount uint64
 }
 
 // Serve accepts connections until ctx ends or listener fails, and then shuts down. It closes listener.
@@ -89,7 +88,8 @@ func (s *server) startConnection(lifetime context.Context, socket net.Conn) {
 		return
 	}
 	c := newConnection(s, socket)
-	c.orderNumber, c.acceptTime = s.lastOrderNumber.Add(1), time.Now()
+	s.acceptedCount++
+	c.number = s.acceptedCount
 	s.connections[c] = struct{}{}
 	s.goroutines.Go(func() {
 		c.serveRequests(lifetime)

@@ -28,7 +28,7 @@ const (
 // Both may run at once, because copying a batch twice has no effect.
 type catchUpKey struct {
 	allocation cluster.AllocationID
-	// isUrgent means that a request of a client waits. It selects the foreground class, which no pause stops.
+	// isUrgent means that a request of a client waits. It selects the foreground class, and no throttle or pause applies.
 	isUrgent bool
 }
 
@@ -88,8 +88,6 @@ type catchUp struct {
 	catchUpKey
 	catchUpRequest
 	replicator *Replicator
-	// fetchedAfter is the version before the last urgent page.
-	fetchedAfter uint64
 	// peers[0] is being asked.
 	peers                []cluster.SlotHolder
 	hasAnswer, hasFailed bool
@@ -120,14 +118,7 @@ func (r *Replicator) runCatchUp(key catchUpKey, done func(scheduler.Outcome)) {
 func (c *catchUp) takeStep(peerVersion uint64) {
 	r := c.replicator
 	var local inventory.Summary
-	summarize := func(replica *replica.Replica) { local = inventory.Summarize(replica.GetHeader()) }
-	isMember := r.Replicas.WithReplica(c.allocation, summarize)
-	if local.HasGap() {
-		if errors.Is(r.commitSuffix(c.allocation), wire.ErrNoSpace) {
-			r.recordLackOfSpace(c.allocation)
-		}
-		isMember = r.Replicas.WithReplica(c.allocation, summarize)
-	}
+	isMember := r.Replicas.WithReplica(c.allocation, func(replica *replica.Replica) { local = inventory.Summarize(replica.GetHeader()) })
 	if c.version > 0 && r.IsIncoming(c.allocation.Group) {
 		// A member must reach the head to accept again. A copy must end, also if the writes are faster.
 		peerVersion = min(peerVersion, c.version)
@@ -137,7 +128,7 @@ func (c *catchUp) takeStep(peerVersion uint64) {
 		c.finish()
 	case local.IsInstalling:
 		c.awaitStateTransfer(0)
-	case local.Committed.Version >= max(c.version, peerVersion) && (c.version > 0 || c.hasAnswer) && !local.HasGap():
+	case local.Committed.Version >= max(c.version, peerVersion) && (c.version > 0 || c.hasAnswer):
 		c.finish()
 	case peerVersion > 0 && !c.isUrgent:
 		// Each page takes its turn in the queue, where the throttle applies.
@@ -149,9 +140,6 @@ func (c *catchUp) takeStep(peerVersion uint64) {
 		// The requested version may be one that no peer has committed, so it is not retried on trust.
 		if c.hasFailed {
 			r.Comparisons.Add(c.allocation.Group, comparisonRetryDelay)
-		}
-		if local.HasGap() {
-			r.retryGap(c.allocation, local.Suffix)
 		}
 		c.finish()
 	}
@@ -187,7 +175,6 @@ func (c *catchUp) fetchHistory(after uint64) {
 	r, peer := c.replicator, c.peers[0].Node
 	request := wire.FetchHistory{Allocation: c.allocation, After: after}
 	if c.isUrgent {
-		request.MaxBatches, c.fetchedAfter = uint32(r.Throttle.SelectLimit(0, loadedUrgentPageLength)), after
 		reply := &wire.FetchHistoryReply{}
 		proceed := r.AddTimeout(host.ForegroundPeerTimeout, func(err error) { c.handlePage(reply, err) })
 		r.Environment.Transport.Call(peer, wire.ClassForeground, &request, reply, func(err error) {
@@ -246,8 +233,6 @@ func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) 
 func (c *catchUp) handlePage(reply *wire.FetchHistoryReply, err error) {
 	c.hasAnswer = c.hasAnswer || err == nil
 	switch {
-	case err == nil && len(reply.Batches) > 0 && c.isUrgent && reply.Committed > c.fetchedAfter+uint64(len(reply.Batches)):
-		c.paceUrgentPage(reply)
 	case err == nil && len(reply.Batches) > 0:
 		c.takeStep(reply.Committed)
 	case errors.Is(err, wire.ErrNoSpace):

@@ -102,9 +102,6 @@ func (r *Replicator) ResumeReplica(entry *inventory.Entry) {
 	} else if isListed {
 		r.CompletenessChecks.Add(entry.Allocation, 0)
 	}
-	if entry.HasGap {
-		r.urgentCatchUps.Add(entry.Allocation, 0)
-	}
 	if entry.IsInstalling {
 		r.installations.Add(entry.Allocation, 0)
 	}

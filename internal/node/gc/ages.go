@@ -21,7 +21,6 @@ const (
 const (
 	tagCollected = 'c' // a deleted allocation needs no further work
 	tagAges      = 'l'
-	tagPinned    = 'p' // the node has pins in memory
 )
 
 var uptimeKey = append([]byte{byte(kv.SpaceNode)}, "uptime"...)
@@ -66,8 +65,6 @@ func (c *Collector) loadAgeRecords(reader kv.Reader) (allocations []cluster.Allo
 			c.trackers[allocation] = t
 			allocations = append(allocations, allocation)
 			c.flushes.Add(struct{}{}, uptimeFlushDelay)
-		} else if key[kv.PrefixLength] == tagPinned {
-			c.recordLostPins(cluster.ParseAllocationKey(key[1:]))
 		}
 	}
 	return allocations

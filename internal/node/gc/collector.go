@@ -2,7 +2,7 @@
 // need: expired versions, abandoned uploads and deleted allocations.
 //
 // Only a committed batch releases data, so the collector submits operations and
-// deletes nothing itself, except within a deleted allocation (see purge.go too) and on a full member.
+// deletes nothing itself, except within a deleted allocation and on a full member.
 // Ages come from the node's monotonic clock, never from a wall clock. Like package replica, this
 // package starts no goroutine and reads no clock of its own.
 package gc
@@ -68,10 +68,8 @@ type Options struct {
 	Submit func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error))
 	// RemoveCatalogEntry does not block, and later calls done. If it is nil, the catalog is left unchanged.
 	RemoveCatalogEntry func(allocation cluster.AllocationID, done func(error))
-	// PlanLocations does not block, and later calls done with the controllers' plan. If it is nil, no location is added.
-	PlanLocations func(request history.PlanRequest, done func(history.Plan, error))
-	// Relocate does not block, and later calls done with the version that has moved some of the blobs. If it is nil, no blob moves.
-	Relocate func(request RelocationRequest, done func(version uint64, err error))
+	// PlanLocations does not block, and later calls done with all data allocations of owner. If it is nil, none is added.
+	PlanLocations func(owner cluster.AllocationID, placement history.Placement, done func([]history.Location, error))
 	// ForeignEnvironment also reaches the groups in which the node has no slot. The default is the environment of repair.
 	ForeignEnvironment *wire.Environment
 	// CapacityBytes is that of the node.
@@ -94,11 +92,10 @@ type Collector struct {
 
 	prunes, uploads, stagings, deletions, discards *scheduler.Queue[cluster.AllocationID]
 	releases, ownerChecks, usageCounts, plans      *scheduler.Queue[cluster.AllocationID]
-	maintenances, pinExpiries, relocations, purges *scheduler.Queue[cluster.AllocationID]
+	maintenances                                   *scheduler.Queue[cluster.AllocationID]
 	flushes                                        *scheduler.Queue[struct{}]
 	// discardPasses maps an allocation to its unfinished discardPass.
 	discardPasses sync.Map
-	load          loadMeter
 
 	// mutex guards the fields below. It is taken after a replica's lock.
 	mutex       sync.Mutex
@@ -106,9 +103,8 @@ type Collector struct {
 	unflushed   map[cluster.AllocationID]bool
 	stagedBlobs map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob
 	pressures   map[cluster.GroupID]*pressure
-	pinSets     map[cluster.AllocationID]*pinSet
-	pinBytes    int
-	spreaders   map[cluster.AllocationID]*spreader
+	// planDelays has the allocations whose placement may spread.
+	planDelays map[cluster.AllocationID]time.Duration
 }
 
 // New returns a collector that has no work until Start.
@@ -123,8 +119,7 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 		unflushed:    map[cluster.AllocationID]bool{},
 		stagedBlobs:  map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob{},
 		pressures:    map[cluster.GroupID]*pressure{},
-		pinSets:      map[cluster.AllocationID]*pinSet{},
-		spreaders:    map[cluster.AllocationID]*spreader{},
+		planDelays:   map[cluster.AllocationID]time.Duration{},
 		repairer:     repairer,
 	}
 	c.ForeignEnvironment = cmp.Or(c.ForeignEnvironment, env)
@@ -135,15 +130,12 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 	c.uploads = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runUploadExpiry)
 	c.stagings = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runStagingExpiry)
 	c.deletions = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDeletion)
-	c.purges = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runPurge)
 	c.releases = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runReleases)
 	c.ownerChecks = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runOwnerCheck)
 	c.plans = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runPlan)
-	c.relocations = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runRelocation)
 	c.usageCounts = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runUsageCount)
 	c.maintenances = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runMaintenance)
 	c.discards = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDiscard)
-	c.pinExpiries = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runPinExpiry)
 	c.flushes = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runFlush)
 	return c
 }

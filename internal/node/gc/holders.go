@@ -99,18 +99,3 @@ func countItemHolders(replies []*wire.CheckStripesReply, item int) (counts holde
 	}
 	return counts
 }
-
-// CountHolders calls done with the fewest members that confirm any one stripe, for each of the blobs of owner.
-func CountHolders(env *wire.Environment, owner cluster.AllocationID, blobs []history.Blob, done func([]int)) {
-	check := &holderCheck{env: env, owner: owner, lastPages: map[cluster.AllocationID]*holderPage{}}
-	for _, blob := range blobs {
-		check.addFile(&history.File{Extents: []history.Extent{{Blob: blob, Length: blob.Size}}})
-	}
-	check.countHolders(func() {
-		confirmedCounts := make([]int, len(blobs))
-		for index, counts := range check.counts {
-			confirmedCounts[index] = counts.confirmed
-		}
-		done(confirmedCounts)
-	})
-}

@@ -2,7 +2,6 @@ package gc
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -30,9 +29,6 @@ type releasePass struct {
 	isScanned bool
 	// released has the paths of the last release. Its work limit may have left some of their files.
 	released []string
-	// pins are those of the last check of the members. hasPinnedPath means that the pass has skipped a path for them.
-	pins          history.FilePins
-	hasPinnedPath bool
 	// cause describes the first path that stays kept.
 	cause error
 	// lostDigest covers the current files that cannot be rebuilt. lostPaths has up to keptPageLength of their paths.
@@ -50,28 +46,21 @@ func (c *Collector) chooseReleaseStep(allocation cluster.AllocationID, group *cl
 		if isLast {
 			released = append(released, c.finishPass(allocation, t, pass)...)
 		}
-		released, pins := selectPins(released, pass.pins)
 		if len(released) == 0 {
 			c.prunes.Add(allocation, 0)
 			done(nil)
 			return
 		}
-		options := &history.PruneOptions{ReleasedPaths: released, Pins: pins}
-		c.submitPrune(allocation, t, head, history.Change{Version: pass.horizon, Prune: options}, done)
+		c.submitPrune(allocation, t, head, history.Change{Version: pass.horizon, Prune: &history.PruneOptions{ReleasedPaths: released}}, done)
 	}
 	request := &wire.CheckPrune{Allocation: allocation, Epoch: group.Epoch, Version: pass.horizon}
 	return func() {
-		c.checkMembers(group, t, request, func(replies []*wire.CheckPruneReply, err error) {
-			var report wire.PinReport
-			if err == nil {
-				report, err = mergePinReports(replies, pass.horizon)
-			}
+		c.checkMembers(group, t, request, func(_ []*wire.CheckPruneReply, err error) {
 			if err != nil {
 				pass.recordFailure(err)
 				finishStep(nil, true)
 				return
 			}
-			pass.pins = sortPins(append(report.Kept, report.Retained...))
 			c.checkKeptPage(allocation, pass, finishStep)
 		})
 	}
@@ -108,7 +97,7 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 // loadNextPage returns the paths that the last release did not finish, or else the next ones. It adds their current files to check.
 func (p *releasePass) loadNextPage(reader kv.Reader, check *holderCheck) (page []history.KeptPath) {
 	for _, path := range p.released {
-		if kept, isFound := history.FindKeptPath(reader, check.owner, path, p.horizon, p.pins); isFound {
+		if kept, isFound := history.FindKeptPath(reader, check.owner, path, p.horizon); isFound {
 			page = append(page, kept)
 			check.addFile(kept.Current)
 		}
@@ -119,12 +108,6 @@ func (p *releasePass) loadNextPage(reader kv.Reader, check *holderCheck) (page [
 	for kept := range history.ScanKeptPaths(reader, check.owner, p.nextPath) {
 		if p.nextPath = kept.Path; len(page) == keptPageLength || check.rangeCount >= wire.MaxCheckedRanges {
 			return page
-		}
-		if len(p.pins) > 0 {
-			if _, hasUnpinnedFile := history.FindKeptPath(reader, check.owner, kept.Path, math.MaxUint64, p.pins); !hasUnpinnedFile {
-				p.hasPinnedPath = true
-				continue
-			}
 		}
 		page = append(page, kept)
 		check.addFile(kept.Current)
@@ -155,15 +138,10 @@ func (c *Collector) finishPass(allocation cluster.AllocationID, t *tracker, pass
 		t.keptUptime = now
 	}
 	t.pass, t.keptCause = nil, pass.cause
-	if pass.cause != nil || pass.hasPinnedPath {
+	if pass.cause != nil {
 		t.nextPassUptime = now + t.getRetryDelay() + time.Duration(t.state.KeptFileCount)*delayPerKeptFile
 	}
 	if len(pass.lostPaths) == 0 {
-		// A file that has regained its fragments gets a new timeout if it is lost again.
-		if pass.isScanned && pass.lostDigest == 0 && t.lostFile.version != 0 {
-			t.lostFile = observation{}
-			c.scheduleFlush(allocation)
-		}
 		return nil
 	}
 	if t.lostFile.version != pass.lostDigest {

@@ -8,205 +8,88 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // The controllers choose an owner's data allocations, but write to no history. So the owner's members ask for that plan
-// as the allocation grows, and commit it. A plan only directs new blobs and copies: no outdated one can lose any.
+// after each change of the allocation, and commit it. A plan only directs new blobs: no outdated one can lose any.
 
 const (
+	// spreadingShare is the share of a member's capacity above which an allocation with history.PlacementAuto spreads.
+	spreadingShare = 0.02
 	// planDelay lets consecutive batches share a plan.
-	planDelay = 500 * time.Millisecond
-	// A plan lasts for maxPlanAge, or until the allocation has grown by planGrowthShare of the node.
-	maxPlanAge      = 30 * time.Second
-	planGrowthShare = 0.002
-	// idlePlanInterval separates the plans of an allocation that does not change. The fill of its members still may.
-	idlePlanInterval = 5 * time.Minute
-	// busyDuration is for how long an allocation spreads after it has kept a member busy.
-	busyDuration = time.Hour
+	planDelay = time.Second
 )
 
 var errLocationsPending = errors.New("a data allocation has not committed its change")
 
-// spreader exists on each member while an allocation needs plans. Collector.mutex guards all fields but pass.
-type spreader struct {
-	// planned is the last request whose plan is committed. It is valid until that uptime.
-	planned    history.PlanRequest
-	validUntil time.Duration
-	// isBusy and wasFull describe the writes since the last plan.
-	isBusy, wasFull bool
-	order           relocationOrder
-	pass            relocationPass
-}
-
-// getSpreader requires the mutex. The caller schedules a plan, whose task removes a needless spreader.
-func (c *Collector) getSpreader(owner cluster.AllocationID) *spreader {
-	if c.spreaders[owner] == nil {
-		c.spreaders[owner] = new(spreader)
-	}
-	return c.spreaders[owner]
-}
-
-func (c *Collector) getRelocationOrder(owner cluster.AllocationID) (*spreader, relocationOrder) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if s := c.spreaders[owner]; s != nil {
-		return s, s.order
-	}
-	return nil, relocationOrder{}
-}
-
-func makePlanRequest(owner cluster.AllocationID, state *history.State) history.PlanRequest {
-	request := history.PlanRequest{
-		Owner: owner, Placement: state.Settings.Placement, LocalBytes: state.Usage.StoredBytes, RemoteBytes: state.Usage.RemoteBytes,
-		IsBusy: state.Spread.BusyTime != 0 && time.Duration(state.Time-state.Spread.BusyTime) < busyDuration,
-	}
-	if !state.Usage.IsCounted {
-		request.LocalBytes = max(state.GetUsedBytes()-request.RemoteBytes, 0)
-	}
-	return request
-}
-
-// needsPlans is false for nearly every allocation, and takes no lock.
-func (c *Collector) needsPlans(owner cluster.AllocationID, state *history.State) bool {
-	request := makePlanRequest(owner, state)
-	return c.PlanLocations != nil && !state.Deleted && !state.IsDataAllocation() && (state.Spread.LocationCount > 0 ||
-		request.Placement == history.PlacementSpread || (request.Placement.MaySpread() && request.IsLarge(c.CapacityBytes)))
-}
-
 // observePlacement schedules a plan. turn is the member's position in the order of its group.
 func (c *Collector) observePlacement(allocation cluster.AllocationID, state *history.State, turn int) {
-	if c.needsPlans(allocation, state) {
-		c.plans.Add(allocation, planDelay+time.Duration(turn)*minTakeoverDelay)
-	}
-}
-
-// requestPlan replaces the present plan after delay, or later if other members precede this one.
-func (c *Collector) requestPlan(owner cluster.AllocationID, delay time.Duration) {
-	if group, _ := c.findMembership(owner.Group); group != nil {
-		delay += time.Duration(c.getRank(group)) * planDelay
+	if state.Settings.Placement == history.PlacementDefault || c.PlanLocations == nil {
+		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := c.getSpreader(owner)
-	s.validUntil = min(s.validUntil, c.getUptime()+delay)
-	c.plans.Add(owner, delay)
-}
-
-// observeFullWrite lets an allocation of any size ask for other groups.
-func (c *Collector) observeFullWrite(allocation cluster.AllocationID) {
-	if c.PlanLocations != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.getSpreader(allocation).wasFull = true
+	if state.Deleted || !state.Settings.Placement.MaySpread() {
+		delete(c.planDelays, allocation)
+		return
 	}
+	c.planDelays[allocation] = planDelay + time.Duration(turn)*minTakeoverDelay
+	c.plans.Add(allocation, c.planDelays[allocation])
 }
 
 // startPlans serves a member that refuses writes, whose allocations therefore no longer change.
 func (c *Collector) startPlans() {
 	c.mutex.Lock()
-	owners := slices.SortedFunc(maps.Keys(c.spreaders), cluster.AllocationID.Compare)
-	c.mutex.Unlock()
-	for _, owner := range owners {
-		c.requestPlan(owner, 0)
+	defer c.mutex.Unlock()
+	for _, allocation := range slices.SortedFunc(maps.Keys(c.planDelays), cluster.AllocationID.Compare) {
+		c.plans.Add(allocation, c.planDelays[allocation])
 	}
 }
 
-// beginPlan returns nil unless a plan is due. state is nil without a usable replica. isBusy is a new finding of this member.
-func (c *Collector) beginPlan(owner cluster.AllocationID, state *history.State) (_ *history.PlanRequest, isBusy bool) {
-	group, slot := c.findMembership(owner.Group)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	s, now := c.getSpreader(owner), c.getUptime()
-	if group == nil || state == nil || state.IsDataAllocation() {
-		delete(c.spreaders, owner)
-		return nil, false
+func (c *Collector) needsLocations(state *history.State) bool {
+	if state.Settings.Placement != history.PlacementAuto {
+		return state.Settings.Placement == history.PlacementSpread
 	}
-	request, isBusy, wasFull := makePlanRequest(owner, state), s.isBusy, s.wasFull
-	if request.IsBusy = request.IsBusy || isBusy; !c.needsPlans(owner, state) {
-		delete(c.spreaders, owner)
-		if !request.Placement.MaySpread() || (!isBusy && !wasFull) {
-			return nil, false
-		}
-		return &request, isBusy
-	}
-	growth := float64(request.LocalBytes+request.RemoteBytes-s.planned.LocalBytes-s.planned.RemoteBytes) / cluster.DataCount
-	if now < s.validUntil && request.Placement == s.planned.Placement && growth < planGrowthShare*float64(c.CapacityBytes) {
-		c.plans.Add(owner, s.validUntil-now)
-		return nil, false
-	}
-	s.isBusy, s.wasFull = false, false
-	c.plans.Add(owner, time.Duration(1+getTurn(owner.Group, slot))*idlePlanInterval)
-	return &request, isBusy
+	isLarge := float64(state.Usage.StoredBytes/cluster.DataCount) >= spreadingShare*float64(c.CapacityBytes)
+	return isLarge || state.Spread.LocationCount > 0 || c.store.GetSpaceLevel() != kv.SpaceAvailable
 }
 
 func (c *Collector) runPlan(owner cluster.AllocationID, done func(error)) {
 	snapshot, state := c.openSnapshot(owner)
 	if snapshot == nil {
-		c.beginPlan(owner, nil)
-		done(nil)
-		return
-	}
-	defer snapshot.Close()
-	request, isBusy := c.beginPlan(owner, &state)
-	if request == nil {
 		done(nil)
 		return
 	}
 	recorded := history.ListLocations(snapshot, owner)
-	c.PlanLocations(*request, func(plan history.Plan, err error) {
+	snapshot.Close()
+	if group, _ := c.findMembership(owner.Group); group == nil || !c.needsLocations(&state) {
+		done(nil)
+		return
+	}
+	c.PlanLocations(owner, state.Settings.Placement, func(planned []history.Location, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		c.commitPlan(owner, &state, recorded, &plan, isBusy, func(err error) {
-			c.finishPlan(request, &plan, err == nil)
-			done(err)
+		changed, added := compareLocations(recorded, planned)
+		// A data allocation must know its owner before a writer learns of it.
+		setOwner := history.Change{Kind: history.ChangeSetOwner, Spread: &history.SpreadChange{Peer: owner}}
+		c.submitToLocations(added, setOwner, func(committed []history.Location, pendingErr error) {
+			var changes []history.Change
+			for _, location := range append(changed, committed...) {
+				spread := &history.SpreadChange{Peer: location.ID, Weight: location.Weight}
+				changes = append(changes, history.Change{Kind: history.ChangeAddLocation, Spread: spread})
+			}
+			if len(changes) == 0 {
+				done(pendingErr)
+				return
+			}
+			c.submitChanges(owner, state.Head.Version, changes, func(_ uint64, err error) { done(errors.Join(err, pendingErr)) })
 		})
 	})
-}
-
-func (c *Collector) commitPlan(
-	owner cluster.AllocationID, state *history.State, recorded []history.Location, plan *history.Plan, isBusy bool, done func(error),
-) {
-	var changes []history.Change
-	// The record is renewed before it ends, but not for each finding.
-	isBusy = isBusy && len(plan.Locations) > 0 && time.Duration(state.Time-state.Spread.BusyTime) > busyDuration/2
-	if isBusy || plan.IsShortOfRoom != state.Spread.IsShortOfRoom {
-		demand := &history.SpreadChange{IsShortOfRoom: plan.IsShortOfRoom, IsBusy: isBusy}
-		changes = append(changes, history.Change{Kind: history.ChangeSetDemand, Spread: demand})
-	}
-	changed, added := compareLocations(recorded, plan.Locations)
-	// A data allocation must know its owner before a writer learns of it.
-	setOwner := history.Change{Kind: history.ChangeSetOwner, Spread: &history.SpreadChange{Peer: owner}}
-	c.submitToLocations(added, setOwner, func(committed []history.Location, pendingErr error) {
-		for _, location := range append(changed, committed...) {
-			spread := &history.SpreadChange{Peer: location.ID, Weight: location.Weight}
-			changes = append(changes, history.Change{Kind: history.ChangeAddLocation, Spread: spread})
-		}
-		if len(changes) == 0 {
-			done(pendingErr)
-			return
-		}
-		c.submitChanges(owner, state.Head.Version, changes, func(_ uint64, err error) { done(errors.Join(err, pendingErr)) })
-	})
-}
-
-func (c *Collector) finishPlan(request *history.PlanRequest, plan *history.Plan, isCommitted bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	s := c.spreaders[request.Owner]
-	if s == nil {
-		return
-	}
-	if s.validUntil = 0; isCommitted {
-		s.planned, s.validUntil = *request, c.getUptime()+maxPlanAge
-	}
-	if order := makeRelocationOrder(plan, request.Placement); c.Relocate != nil && (order.byteCount > 0 || s.order.byteCount > 0) {
-		s.order = order
-		c.relocations.Add(request.Owner, 0)
-	}
 }
 
 // compareLocations returns the recorded locations whose weight must change, and the planned ones that must be added.
@@ -250,18 +133,18 @@ func (c *Collector) submitToLocations(locations []history.Location, change histo
 	}
 }
 
-// deleteDataAllocations requires that owner has committed its deletion. If no member completes it, runOwnerCheck does.
-func (c *Collector) deleteDataAllocations(owner cluster.AllocationID, done func(error)) {
-	if c.PlanLocations == nil {
+// deleteDataAllocations requires the committed state of a deleted owner. If no member completes it, runOwnerCheck does.
+func (c *Collector) deleteDataAllocations(owner cluster.AllocationID, deleted *history.State, done func(error)) {
+	if deleted.Settings.Placement == history.PlacementDefault || c.PlanLocations == nil {
 		done(nil)
 		return
 	}
-	c.PlanLocations(history.PlanRequest{Owner: owner, Placement: history.PlacementSingle}, func(plan history.Plan, err error) {
+	c.PlanLocations(owner, history.PlacementSingle, func(locations []history.Location, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
 		deletion := history.Change{Kind: history.ChangeDeleteAllocation}
-		c.submitToLocations(plan.Locations, deletion, func(_ []history.Location, err error) { done(err) })
+		c.submitToLocations(locations, deletion, func(_ []history.Location, err error) { done(err) })
 	})
 }

@@ -31,15 +31,7 @@ func (c *Collector) getReportInterval() time.Duration {
 	return max(cmp.Or(c.Timeouts.MinRetention/reportsPerMinRetention, defaultReportInterval), timelineResolution)
 }
 
-// ObserveWrite must be called for each write request.
-func (c *Collector) ObserveWrite(allocation cluster.AllocationID) {
-	if c.store.GetSpaceLevel() != kv.SpaceAvailable {
-		c.observeFullWrite(allocation)
-		c.ObserveSpaceLevel()
-	}
-}
-
-// ObserveSpaceLevel starts the reports if space is low.
+// ObserveSpaceLevel must be called for each write request. It starts the reports if space is low.
 func (c *Collector) ObserveSpaceLevel() {
 	if c.store.GetSpaceLevel() != kv.SpaceAvailable && !c.isReporting.Swap(true) {
 		c.logger.Warn("disk space is low; new data is refused")

@@ -81,7 +81,7 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 			}
 			c.checkMembers(group, t, request, func(replies []*wire.CheckPruneReply, err error) {
 				if err == nil {
-					err = c.permitPrune(t, request, replies)
+					c.permitPrune(t, request, replies)
 				}
 				done(err)
 			})
@@ -147,11 +147,7 @@ func (c *Collector) selectUsableReplies(t *tracker, replies []*wire.CheckPruneRe
 }
 
 // permitPrune sets t.permitted from the usable replies to request, and schedules the next step.
-func (c *Collector) permitPrune(t *tracker, request *wire.CheckPrune, replies []*wire.CheckPruneReply) error {
-	pins, err := mergePinReports(replies, request.Version)
-	if err != nil {
-		return err
-	}
+func (c *Collector) permitPrune(t *tracker, request *wire.CheckPrune, replies []*wire.CheckPruneReply) {
 	completeCount := 0
 	for _, reply := range replies {
 		if reply.IsComplete && reply.Committed >= request.Version {
@@ -162,25 +158,16 @@ func (c *Collector) permitPrune(t *tracker, request *wire.CheckPrune, replies []
 	change.Prune = &history.PruneOptions{KeepsReplaced: completeCount < SuccessorQuorum, RecordLimit: c.findRecordLimit(replies)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	retention := c.getRetention(request.Allocation.Group, t)
-	if t.expectsPins = pins.ExpectsPins; c.getRetention(request.Allocation.Group, t) > retention {
-		c.prunes.Add(request.Allocation, 0)
-		return nil
-	}
-	if err := addPins(&change, pins.Retained, &t.state); err != nil {
-		return err
-	}
 	// The replies say nothing about the content in data allocations.
 	change.Prune.KeepsReplaced = change.Prune.KeepsReplaced || t.state.Spread.LocationCount > 0
 	if t.state.IsPrunedTo(t.state.LastSupersedeVersion) && change.Prune.RecordLimit <= t.state.PrunedVersion {
 		// The prune would only add its own record.
 		t.isPruning = false
 		c.prunes.Add(request.Allocation, t.getRetryDelay())
-		return nil
+		return
 	}
 	t.permitted = &permission{change, c.getUptime()}
 	c.prunes.Add(request.Allocation, 0)
-	return nil
 }
 
 // findRecordLimit returns the last version whose batch record no member needs. Without its next record, a
@@ -236,7 +223,6 @@ func (c *Collector) serveCheckPrune(request *wire.CheckPrune, done func(*wire.Ch
 		c.repairer.RebuildForPrune(allocation, history.ScanSuccessorBlobs(snapshot, allocation))
 		snapshot.Close()
 	}
-	reply.Pins = c.makePinReport(allocation)
 	reply.LacksSpace = c.repairer.LacksSpaceAfter(allocation, reply.Committed)
 	c.store.AfterSync(position, func() { done(reply) })
 }

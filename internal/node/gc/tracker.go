@@ -6,7 +6,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
@@ -45,8 +44,6 @@ type tracker struct {
 	keptUptime time.Duration
 	// incoming is the committed version of the group's incoming node, and when it was first seen.
 	incoming observation
-	// expectsPins is that of the last check of the members.
-	expectsPins bool
 	// awaitedVersion is that of the last prune, until this member has committed it.
 	awaitedVersion uint64
 }
@@ -133,14 +130,11 @@ func (c *Collector) findTracker(allocation cluster.AllocationID) (*tracker, *clu
 	return nil, nil
 }
 
-// getRetention returns the allocation's retention, as low disk space and open files change it. It requires the mutex.
+// getRetention returns the allocation's retention, as low disk space has shortened it. It requires the mutex.
 func (c *Collector) getRetention(group cluster.GroupID, t *tracker) time.Duration {
 	retention := min(t.state.Settings.GetRetention(), maxRetention)
 	if p := c.pressures[group]; p != nil && c.getUptime() < p.expiresAt {
-		retention = min(retention, p.retentionLimit)
-	}
-	if t.expectsPins {
-		return max(retention, wire.PinGracePeriod)
+		return min(retention, p.retentionLimit)
 	}
 	return retention
 }

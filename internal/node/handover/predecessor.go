@@ -55,10 +55,6 @@ func (a *Agent) listReplicas(start cluster.AllocationID, slot cluster.Slot) *wir
 		if header.Slot != slot {
 			continue
 		}
-		if header.HasGap() {
-			// A voting state cannot describe the batches above a gap. The successor asks again.
-			return &wire.ListReplicasReply{Status: wire.StatusNotReady}
-		}
 		listed := wire.ListedReplica{Allocation: allocation, State: replica.ReadVotingState(snapshot, allocation, header)}
 		for range replica.ScanStagedFragments(snapshot, allocation, wire.FragmentAddress{}) {
 			listed.HasStagedBlobs = true

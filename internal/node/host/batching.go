@@ -2,7 +2,6 @@ package host
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -15,10 +14,6 @@ const (
 	batchDelay = time.Millisecond
 	// A batch is sent once it has wire.MaxBatchRequests requests, or expects this many bytes of fragments.
 	maxBatchBytes = 256 << 10
-	// hardDiskTimeout replaces BackgroundPeerTimeout, because a hard disk serves its clients and earlier rebuilds first.
-	hardDiskTimeout = 4 * time.Second
-	// hardDiskHintLifetime is how long a reply from a hard disk makes requests large.
-	hardDiskHintLifetime = 30 * time.Second
 )
 
 // batcher merges the background requests for one peer, across allocations, into FetchBatch messages.
@@ -27,8 +22,6 @@ type batcher struct {
 	// pending is in order of creation. A node has few peers, so it is searched linearly.
 	pending      []*batch
 	isTimerArmed bool
-	// hardDiskHintExpiry is an elapsed time.
-	hardDiskHintExpiry atomic.Int64
 }
 
 // BatchKey selects the batch that a request joins.
@@ -105,7 +98,6 @@ func (h *Host) sendPendingBatches() {
 
 func (h *Host) sendBatch(b *batch) {
 	h.Throttle.RecordCost(scheduler.RoleTarget, scheduler.MessageCost)
-	b.request.DeadlinePercent = h.Throttle.GetDeadlinePercent()
 	reply, isInTime := &wire.FetchBatchReply{}, false
 	receive := func(err error) {
 		if err != nil {
@@ -115,11 +107,7 @@ func (h *Host) sendBatch(b *batch) {
 		}
 	}
 	if !b.IsRetry {
-		timeout := BackgroundPeerTimeout
-		if b.byteCount > 0 && h.HasHardDiskSources() {
-			timeout = hardDiskTimeout
-		}
-		receive = h.AddTimeout(timeout, receive)
+		receive = h.AddTimeout(BackgroundPeerTimeout, receive)
 	}
 	h.Environment.Transport.Call(b.Peer, wire.ClassRepair, &b.request, reply, func(err error) {
 		if err == nil {
@@ -130,11 +118,6 @@ func (h *Host) sendBatch(b *batch) {
 			h.deliverBatch(b, reply, isInTime)
 		}
 	})
-}
-
-// HasHardDiskSources reports whether a peer has recently read a fragment for this node from a hard disk.
-func (h *Host) HasHardDiskSources() bool {
-	return h.Environment.Clock.GetElapsed() < time.Duration(h.batcher.hardDiskHintExpiry.Load())
 }
 
 func (b *batch) failCalls(err error) {
@@ -149,9 +132,6 @@ func (b *batch) failCalls(err error) {
 func (h *Host) deliverBatch(b *batch, reply *wire.FetchBatchReply, isInTime bool) {
 	if reply.HasClients {
 		h.Throttle.ObservePeerLoad()
-	}
-	if reply.UsesHardDisk {
-		h.batcher.hardDiskHintExpiry.Store(int64(h.Environment.Clock.GetElapsed() + hardDiskHintLifetime))
 	}
 	for i := range reply.Histories {
 		page := &reply.Histories[i]

@@ -15,9 +15,6 @@ type Replicas interface {
 	RetryOnReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool
 	// RewriteReplica is WithReplica for a use that scans all of the replica's keys. Requests are refused meanwhile.
 	RewriteReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool
-	// PurgeReplica erases the replica, after which the node refuses its requests, and the methods above return false.
-	// It reports false if reads are still parked on the replica, and the caller should try again.
-	PurgeReplica(allocation cluster.AllocationID, slot cluster.Slot) bool
 	// IsStopped reports whether the node is a member of group that has stopped for a handover. It takes no lock.
 	IsStopped(group *cluster.Group) bool
 }

@@ -47,7 +47,7 @@ type Entry struct {
 	Coordinator      uint64
 	TakeoverTime     time.Duration
 	MissingFragments uint64
-	HasTail, HasGap  bool
+	HasTail          bool
 	IsInstalling     bool
 	Usage            Usage
 }
@@ -59,25 +59,20 @@ type Summary struct {
 	StateDigest      uint64
 	MissingFragments uint64
 	// Coordinator owns the promised ballot. It is 0 without a tail.
-	Coordinator uint64
-	// HasTail is false while the replica has a gap, whose catch-up comes first.
+	Coordinator  uint64
 	HasTail      bool
-	Suffix       replica.Suffix
 	IsInstalling bool
 	Usage        Usage
 }
 
-// HasGap is replica.Header.HasGap.
-func (s *Summary) HasGap() bool { return s.Suffix != replica.Suffix{} }
-
 // Summarize returns the Summary of a replica with this header.
 func Summarize(header *replica.Header) Summary {
 	if header.Installing {
-		return Summary{IsInstalling: true, Suffix: header.Suffix}
+		return Summary{IsInstalling: true}
 	}
 	summary := Summary{
 		Committed: header.State.Head, StateDigest: header.State.Digest, MissingFragments: header.MissingFragments,
-		HasTail: len(header.TailWithoutFragments) > 0 && !header.HasGap(), Suffix: header.Suffix, Usage: summarizeUsage(&header.State),
+		HasTail: len(header.TailWithoutFragments) > 0, Usage: summarizeUsage(&header.State),
 	}
 	if summary.HasTail {
 		summary.Coordinator = header.Promised.Coordinator
@@ -173,7 +168,6 @@ func (v *Inventory) UpdateEntry(allocation cluster.AllocationID, summary *Summar
 	entry.Coordinator, entry.Usage = summary.Coordinator, summary.Usage
 	group.digests[bucket] ^= entry.Fingerprint ^ fingerprint
 	entry.Version, entry.StateDigest, entry.Fingerprint = summary.Committed.Version, summary.StateDigest, fingerprint
-	entry.HasGap = summary.HasGap()
 	entry.HasTail, entry.MissingFragments, entry.IsInstalling = summary.HasTail, summary.MissingFragments, summary.IsInstalling
 	return previous
 }

@@ -27,8 +27,9 @@ type cacheEntry struct {
 	// group is the epoch whose membership replica has.
 	group *cluster.Group
 	// summary is the last one that the repairer has observed.
-	summary        inventory.Summary
-	holder         ballotHolder
+	summary inventory.Summary
+	holder  ballotHolder
+	// parkedReads is in order of deadline.
 	parkedReads    []pendingRead
 	isTimerPending bool
 	// changedAt is an elapsed time after which the replica has acknowledged nothing.
@@ -38,11 +39,6 @@ type cacheEntry struct {
 	deferredWrites []*deferredRequest
 	// deferredDecision is the highest version for which commitWithoutWait has added to deferredWrites.
 	deferredDecision uint64
-	// work is set while its goroutine holds the entry without the mutex. isHeldByReader forbids that.
-	work           *longWork
-	isHeldByReader bool
-	// wokenWaiters is longWork.waiters of the last work that has ended, or nil.
-	wokenWaiters *sync.WaitGroup
 }
 
 // runRewrite requires the mutex.
@@ -78,30 +74,18 @@ func newReplicaCache(capacity int) *replicaCache {
 
 // lockEntry returns the allocation's only live entry, locked.
 func (c *replicaCache) lockEntry(allocation cluster.AllocationID) *cacheEntry {
-	return c.lockEntryAfter(allocation, waitForRewrite|waitForLongWork)
+	return c.lockEntryIf(allocation, true)
 }
 
-// lockWaits selects the slow holders of an entry for which a caller waits.
-type lockWaits uint8
-
-const (
-	// Without waitForRewrite, the result is nil during a rewrite.
-	waitForRewrite lockWaits = 1 << iota
-	// Without waitForLongWork, a result with cacheEntry.work permits only the use of its queues.
-	waitForLongWork
-)
-
-func (c *replicaCache) lockEntryAfter(allocation cluster.AllocationID, waits lockWaits) *cacheEntry {
+// lockEntryIf is lockEntry, but returns nil for an entry that is being rewritten, unless waitsForRewrite.
+func (c *replicaCache) lockEntryIf(allocation cluster.AllocationID, waitsForRewrite bool) *cacheEntry {
 	shard := &c.shards[allocation.HashSerial()>>(64-shardBits)]
 	for {
 		entry := shard.getEntry(allocation, c.shardCapacity)
-		if waits&waitForRewrite == 0 && entry.isRewriting.Load() {
+		if !waitsForRewrite && entry.isRewriting.Load() {
 			return nil
 		}
 		entry.mutex.Lock()
-		if waits&waitForLongWork != 0 {
-			entry.waitForLongWork()
-		}
 		if !entry.isEvicted {
 			return entry
 		}
@@ -139,7 +123,7 @@ func (s *cacheShard) evictEntry() bool {
 		if !entry.mutex.TryLock() {
 			continue
 		}
-		isIdle := len(entry.parkedReads) == 0 && len(entry.deferredWrites) == 0 && entry.work == nil
+		isIdle := len(entry.parkedReads) == 0 && len(entry.deferredWrites) == 0
 		if entry.isEvicted = isIdle; isIdle {
 			s.evictedChangeAt = max(s.evictedChangeAt, entry.changedAt)
 		}

@@ -89,18 +89,14 @@ const statusDeferred wire.Status = math.MaxUint8
 // maxDeferredWrites applies to one replica. It includes the Commits of commitWithoutWait, which deferralBudget does not count.
 const maxDeferredWrites = 4096
 
-// tryLocked runs use on the locked replica, and reports false if that has missed the cache, or needs a worker.
+// tryLocked runs use on the locked replica, and reports false if that has missed the cache.
 // use must have no effect outside the replica before its last read.
-func (n *Node) tryLocked(entry *cacheEntry, a attempt, use func()) (isCached bool) {
-	entry.isHeldByReader, isCached = a == inlineAttempt, true
+func (a attempt) tryLocked(entry *cacheEntry, use func()) bool {
 	if a < blockingAttempt {
-		isCached = entry.replica.TryCached(use)
-	} else {
-		use()
+		return entry.replica.TryCached(use)
 	}
-	entry.isHeldByReader = false
-	n.endLongWork(entry)
-	return isCached
+	use()
+	return true
 }
 
 // getUnlockedStore returns the store for reads that hold no lock. A worker simply waits for them.
@@ -119,8 +115,6 @@ type deferredRequest struct {
 	attempt     attempt
 	payloadSize int
 	deadline    time.Duration
-	// reporter may be nil.
-	reporter ProgressReporter
 }
 
 // isOrdered reports whether request must not overtake an earlier one that is ordered. An Accept that
@@ -135,38 +129,21 @@ func isOrdered(request wire.Request) bool {
 
 // deferRequest leaves request to a worker, or refuses it if too many wait.
 func (n *Node) deferRequest(sender Sender, request wire.AllocationRequest, payloadSize int, responder Responder) {
-	reporter, _ := responder.(ProgressReporter)
 	responder, isAdmitted := n.deferralBudget.reserveBytes(responder, payloadSize)
 	if !isAdmitted {
 		refuseUnlessOK(request, responder, wire.StatusNotReady)
 		return
 	}
-	deferred := &deferredRequest{sender: sender, request: request, responder: responder, reporter: reporter, attempt: inlineAttempt + 1}
+	deferred := &deferredRequest{sender: sender, request: request, responder: responder, attempt: inlineAttempt + 1}
 	deferred.payloadSize, deferred.deadline = payloadSize, n.getDeadline(request)
 	if !isOrdered(request) {
-		n.deferUnordered(deferred)
+		n.submitPrefetch(deferred, func() { n.serveUnordered(deferred) })
 		return
 	}
-	entry := n.cache.lockEntryAfter(request.GetAllocation(), waitForRewrite)
+	entry := n.cache.lockEntry(request.GetAllocation())
 	status := n.enqueueWrite(entry, deferred)
 	entry.mutex.Unlock()
 	refuseUnlessOK(request, responder, status)
-}
-
-// deferUnordered occupies no worker while the allocation has long work.
-func (n *Node) deferUnordered(deferred *deferredRequest) {
-	var work *longWork
-	if deferred.request.GetKind() != wire.KindFetchFragments {
-		if entry := n.cache.lockEntryAfter(deferred.request.GetAllocation(), 0); entry != nil {
-			if work = entry.work; work != nil {
-				work.unordered = append(work.unordered, deferred)
-			}
-			entry.mutex.Unlock()
-		}
-	}
-	if work == nil {
-		n.submitPrefetch(deferred, func() { n.serveUnordered(deferred) })
-	}
 }
 
 func (n *Node) serveUnordered(deferred *deferredRequest) {

@@ -72,18 +72,12 @@ func receive[T any](t *testing.T, channel <-chan T, description string) (value T
 // sendRequest returns once the connection's reader can take the next request.
 func (m *member) sendRequest(request wire.Request) replyChannel {
 	m.t.Helper()
-	replies := make(replyChannel, 1)
-	m.sendRequestTo(replies, request)
-	return replies
-}
-
-func (m *member) sendRequestTo(responder node.Responder, request wire.Request) {
-	m.t.Helper()
-	handled := make(chan bool, 1)
+	replies, handled := make(replyChannel, 1), make(chan bool, 1)
 	go func() {
-		handled <- m.node.Handle(m.cluster.Nodes[2].Process, request.GetKind(), codec.Encode(request), responder)
+		handled <- m.node.Handle(m.cluster.Nodes[2].Process, request.GetKind(), codec.Encode(request), replies)
 	}()
 	receive(m.t, handled, "the connection's reader")
+	return replies
 }
 
 // makeSave returns the Accept of the next batch, which puts content at each of paths.

@@ -117,9 +117,6 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 	switch request := request.(type) {
 	case *wire.Read:
 		request.Query.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
-		if request.Query.MayPin {
-			n.collector.ExpectPins(request.Allocation)
-		}
 		return n.serveRead(sender, request, responder, a)
 	case *wire.Accept:
 		request.Rights = sender.GetRights(request.Allocation)
@@ -137,9 +134,6 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 		return n.serveStage(request, responder, a)
 	case *wire.RenewStaging:
 		responder.Reply(n.collector.RenewStaging(request))
-		return wire.StatusOK
-	case *wire.PinFiles:
-		responder.Reply(&wire.StatusReply{Status: n.collector.PinFiles(request)})
 		return wire.StatusOK
 	case *wire.CheckStripes:
 		return n.serveCheckStripes(request, responder, a)

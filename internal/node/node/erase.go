@@ -20,27 +20,19 @@ func (n *Node) EraseReplica(allocation cluster.AllocationID, slot cluster.Slot) 
 	entry := n.cache.lockEntry(allocation)
 	defer entry.mutex.Unlock()
 	// The map is read under the lock, so a replica that a new membership has used is never erased.
-	return !n.HasLeft(allocation.Group) || n.eraseLocked(entry, slot, (*replica.Replica).Erase)
-}
-
-// PurgeReplica implements host.Replicas.
-func (n *Node) PurgeReplica(allocation cluster.AllocationID, slot cluster.Slot) bool {
-	entry := n.cache.lockEntry(allocation)
-	defer entry.mutex.Unlock()
-	return n.eraseLocked(entry, slot, (*replica.Replica).Purge)
-}
-
-func (n *Node) eraseLocked(entry *cacheEntry, slot cluster.Slot, erase func(*replica.Replica)) bool {
+	if !n.HasLeft(allocation.Group) {
+		return true
+	}
 	if len(entry.parkedReads) > 0 {
 		return false
 	}
 	entry.runRewrite(func() {
 		if entry.replica == nil {
-			entry.replica = replica.LoadReplica(n.store, entry.allocation, replica.Membership{Slot: slot})
+			entry.replica = replica.LoadReplica(n.store, allocation, replica.Membership{Slot: slot})
 		}
-		erase(entry.replica)
+		entry.replica.Erase()
 	})
 	entry.group, entry.summary = nil, inventory.Summary{}
-	n.repairer.ObserveReplica(entry.allocation, &entry.summary)
+	n.repairer.ObserveReplica(allocation, &entry.summary)
 	return true
 }

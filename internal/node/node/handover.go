@@ -74,7 +74,7 @@ func (n *Node) serveFetchHistory(sender Sender, request *wire.FetchHistory, resp
 		return status
 	}
 	var reply *wire.FetchHistoryReply
-	isCached := n.tryLocked(entry, a, func() { reply = entry.replica.FetchHistory(request) })
+	isCached := a.tryLocked(entry, func() { reply = entry.replica.FetchHistory(request) })
 	n.unlockReplica(entry)
 	if !isCached {
 		return statusDeferred
@@ -111,7 +111,7 @@ func (c *replicaCache) waitForLockHolders(group cluster.GroupID) {
 		shard.mutex.Unlock()
 	}
 	for _, entry := range entries {
-		entry.lockExclusive()
-		entry.mutex.Unlock()
+		entry.mutex.Lock()
+		entry.mutex.Unlock() //nolint:staticcheck // Acquiring the lock is the purpose.
 	}
 }

@@ -31,7 +31,6 @@ func (n *Node) withEntry(allocation cluster.AllocationID, use func(*cacheEntry))
 		return false
 	}
 	use(entry)
-	n.endLongWork(entry)
 	n.unlockReplica(entry)
 	return true
 }
@@ -43,8 +42,8 @@ func (n *Node) retryInBackground(allocation cluster.AllocationID, isUsable func(
 		if entry == nil {
 			return false
 		}
-		isCached := n.tryLocked(entry, a, func() { use(entry.replica) })
-		n.unlockAndYield(entry)
+		isCached := a.tryLocked(entry, func() { use(entry.replica) })
+		n.unlockReplica(entry)
 		if isCached {
 			return true
 		}
@@ -87,17 +86,9 @@ func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch,
 
 // lockMemberOrIncoming is lockReplica, but also for a slot that the node has yet to take, or for which it has stopped.
 func (n *Node) lockMemberOrIncoming(allocation cluster.AllocationID, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
-	waits := waitForLongWork
-	if a == inlineAttempt {
-		waits = 0
-	}
-	entry := n.cache.lockEntryAfter(allocation, waits)
+	entry := n.cache.lockEntryIf(allocation, false)
 	if entry == nil {
 		return nil, wire.StatusNotReady
-	}
-	if entry.work != nil {
-		entry.mutex.Unlock()
-		return nil, statusDeferred
 	}
 	return n.loadOrUnlock(entry, epoch, a)
 }
@@ -107,12 +98,7 @@ func (n *Node) loadOrUnlock(entry *cacheEntry, epoch cluster.Epoch, a attempt) (
 	// The map is read under the lock, so a replica never returns to an older membership.
 	group := n.env.Directory.GetGroup(entry.allocation.Group)
 	if group == nil || group.Epoch < max(epoch, entry.allocation.CreationEpoch) {
-		// A lost group is deleted with its last allocation. The cached replica outlasts the clients' maps that still have the group.
-		isPurged := entry.replica != nil && entry.replica.IsPurged()
 		entry.mutex.Unlock()
-		if isPurged {
-			return nil, wire.StatusPurged
-		}
 		n.env.Directory.RequestRefresh()
 		return nil, wire.StatusNotReady
 	}
@@ -140,14 +126,8 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		if a < blockingAttempt {
 			return statusDeferred
 		}
-		n.beginLongWork(entry)
 		entry.replica = replica.LoadStoredReplica(n.store, entry.allocation, membership.Slot)
-		n.endLongWork(entry)
 	}
-	if entry.replica.IsPurged() {
-		return wire.StatusPurged
-	}
-	entry.replica.SetLongWorkHook(func() { n.beginLongWork(entry) })
 	entry.replica.SetTruncated(n.repairer.IsTruncated(entry.allocation))
 	// A parked read must not be answered from a replica that the new membership has erased.
 	for _, read := range entry.parkedReads {
@@ -158,7 +138,6 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		entry.replica.SetMembership(membership)
 	} else {
 		entry.runRewrite(func() { entry.replica.SetMembership(membership) })
-		n.endLongWork(entry)
 		n.repairer.ObserveSlotChange(entry.allocation)
 	}
 	entry.replica.RaisePromiseToEpoch(group.Epoch)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -32,14 +31,9 @@ type pendingRead struct {
 	deadline time.Duration
 }
 
-func (r *pendingRead) sendReply() {
-	r.responder.Reply(r.reply)
-	bufferpool.Release(r.reply.Fragment)
-}
-
 func (n *Node) finishParkedRead(entry *cacheEntry, read pendingRead) {
 	if n.finishRead(entry, read, inlineAttempt) {
-		read.sendReply()
+		read.responder.Reply(read.reply)
 	}
 }
 
@@ -56,7 +50,7 @@ func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isFin
 		read.reply.Log = new(entry.replica.GetReplyLog(read.arrivedAt, read.request.LogAge))
 	}
 	var err error
-	if n.tryLocked(entry, a, func() { err = entry.replica.FinishRead(read.request, read.reply) }) {
+	if a.tryLocked(entry, func() { err = entry.replica.FinishRead(read.request, read.reply) }) {
 		if err != nil {
 			n.repairer.ObserveReadFailure(entry.allocation, err)
 		}
@@ -101,7 +95,7 @@ func (n *Node) resumeRead(read pendingRead, a attempt) {
 	isFinished := n.finishRead(entry, read, a)
 	n.unlockReplica(entry)
 	if isFinished {
-		read.sendReply()
+		read.responder.Reply(read.reply)
 	}
 }
 
@@ -111,7 +105,7 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		return status
 	}
 	// A reader must not be able to commit a batch that a recovery would roll back.
-	if request.Decided != nil && request.Decided.Version > entry.replica.GetHeader().GetDecided().Version &&
+	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version &&
 		sender.HasCachedGrant(request.Allocation, wire.AccessWrite) {
 		n.commitWithoutWait(entry, *request.Decided)
 	}
@@ -123,9 +117,6 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 	}
 	if reply.Status == wire.StatusOK && request.GetAwaitedVersion(reply) > reply.Committed && len(entry.parkedReads) < maxParkedReads {
 		read.deadline = n.env.Clock.GetElapsed() + parkTimeout
-		if request.IsLongPoll {
-			read.deadline += wire.LongPollDuration - parkTimeout
-		}
 		entry.parkedReads = append(entry.parkedReads, read)
 		n.scheduleParkTimeout(entry)
 		n.unlockReplica(entry)
@@ -134,7 +125,7 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 	isFinished := n.finishRead(entry, read, inlineAttempt)
 	n.unlockReplica(entry)
 	if isFinished {
-		read.sendReply()
+		responder.Reply(reply)
 	}
 	return wire.StatusOK
 }
@@ -145,11 +136,9 @@ func (n *Node) scheduleParkTimeout(entry *cacheEntry) {
 		return
 	}
 	entry.isTimerPending = true
-	first := slices.MinFunc(entry.parkedReads, func(a, b pendingRead) int { return cmp.Compare(a.deadline, b.deadline) })
-	// A read that is parked later may be due before a long poll.
-	n.env.Clock.AfterFunc(min(first.deadline-n.env.Clock.GetElapsed(), parkTimeout), func() {
+	n.env.Clock.AfterFunc(entry.parkedReads[0].deadline-n.env.Clock.GetElapsed(), func() {
 		// An entry that was evicted meanwhile has no parked read, so nothing happens to it.
-		entry.lockExclusive()
+		entry.mutex.Lock()
 		entry.isTimerPending = false
 		n.answerParkedReads(entry)
 		n.scheduleParkTimeout(entry)
@@ -159,7 +148,7 @@ func (n *Node) scheduleParkTimeout(entry *cacheEntry) {
 
 // answerParkedReads answers those whose version is committed or whose deadline has passed.
 func (n *Node) answerParkedReads(entry *cacheEntry) {
-	committed, now := entry.replica.GetHeader().GetDecided().Version, n.env.Clock.GetElapsed()
+	committed, now := entry.replica.GetCommitted().Version, n.env.Clock.GetElapsed()
 	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read pendingRead) bool {
 		isDue := read.request.GetAwaitedVersion(read.reply) <= committed || read.deadline <= now
 		if isDue {
@@ -175,7 +164,6 @@ func (n *Node) serveInspect(request *wire.Inspect, responder Responder, a attemp
 		return status
 	}
 	reply := entry.replica.Inspect()
-	reply.IsLocked = reply.Status == wire.StatusOK && entry.replica.HasLockedSnapshot(n.env.Clock.GetWallTime().UnixNano())
 	n.unlockReplica(entry)
 	responder.Reply(reply)
 	return wire.StatusOK

@@ -21,7 +21,7 @@ func (n *Node) scheduleLogExpiry(entry *cacheEntry, entryCount int) {
 	entry.isExpiryPending = true
 	logged := entry.replica
 	n.env.Clock.AfterFunc(wire.TimelineDuration, func() {
-		entry.lockExclusive()
+		entry.mutex.Lock()
 		defer entry.mutex.Unlock()
 		entry.isExpiryPending = false
 		if entry.replica == logged {

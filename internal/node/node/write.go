@@ -10,12 +10,12 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// writeHandler changes the locked entry, within Node.tryLocked. isFromHolder means that it has called ballotHolder.beginAccept.
+// writeHandler changes the locked entry, within attempt.tryLocked. isFromHolder means that it has called ballotHolder.beginAccept.
 type writeHandler func(entry *cacheEntry, now time.Duration) (reply codec.Value, isFromHolder bool)
 
 // tryWrite returns a nil reply after a cache miss.
-func (n *Node) tryWrite(entry *cacheEntry, now time.Duration, a attempt, write writeHandler) (reply codec.Value, isFromHolder bool) {
-	n.tryLocked(entry, a, func() { reply, isFromHolder = write(entry, now) })
+func (write writeHandler) tryWrite(entry *cacheEntry, now time.Duration, a attempt) (reply codec.Value, isFromHolder bool) {
+	a.tryLocked(entry, func() { reply, isFromHolder = write(entry, now) })
 	return reply, isFromHolder
 }
 
@@ -33,7 +33,7 @@ func (n *Node) serveWrite(
 		n.unlockReplica(entry)
 		return statusDeferred
 	}
-	reply, isFromHolder := n.tryWrite(entry, start, a, write)
+	reply, isFromHolder := write.tryWrite(entry, start, a)
 	if reply == nil {
 		n.unlockReplica(entry)
 		return statusDeferred
@@ -41,11 +41,7 @@ func (n *Node) serveWrite(
 	written.DeferReply()
 	position := written.GetSyncPosition()
 	n.unlockReplica(entry)
-	n.collector.ObserveWrite(request.GetAllocation())
-	stagedBytes := 0
-	if stage, isStage := request.(*wire.Stage); isStage && !stage.Committed {
-		stagedBytes = len(stage.Fragment)
-	}
+	n.collector.ObserveSpaceLevel()
 	n.store.AfterSync(position, func() {
 		written.ReleaseReplies(position, n.env.Clock.GetElapsed)
 		responder.Reply(reply)
@@ -55,9 +51,6 @@ func (n *Node) serveWrite(
 		}
 		n.repairer.Throttle.ObserveWrite(start)
 		n.writeLatency.AddDuration(now - start)
-		if stagedBytes > 0 {
-			n.collector.ObserveStageLatency(entry.allocation, stagedBytes, now-start)
-		}
 	})
 	return wire.StatusOK
 }
@@ -74,13 +67,13 @@ func (n *Node) serveBallot(
 
 func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
-		if entry.holder.shouldRefuse(request, entry.hasTail(), now) {
+		if entry.holder.shouldRefuse(request, now) {
 			return entry.replica.RefusePrepare(entry.holder.home), false
 		}
 		reply := entry.replica.Prepare(request)
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if reply.Promised == request.Ballot {
-			entry.holder.recordPromise(request, now)
+			entry.holder.recordPromise(request.Home, now)
 			reply.Log = entry.replica.GetReplyLog(now, request.LogAge)
 		}
 		return reply, false
@@ -91,32 +84,24 @@ func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attemp
 // retries, so the member counts toward its quorum a round trip later.
 func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
-		hadTail := entry.hasTail()
 		reply := entry.replica.Accept(request)
-		if reply.Status == wire.StatusOK {
-			reply.Checks = entry.replica.AnswerChecks(request.Checks)
-		}
 		reply.Elapsed = now
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if hasOperations(reply) && !request.Recovery {
 			// The sender may be a node, which coordinates its clients' writes when there is no gateway.
 			n.repairer.Throttle.ObserveRequest()
 		}
-		if (reply.Status == wire.StatusBehind || reply.HasGap) && request.Decided.Version > entry.replica.GetCommitted().Version {
+		if reply.Status == wire.StatusBehind && request.Decided.Version > entry.replica.GetCommitted().Version {
 			n.repairer.CatchUpForAccept(request, entry.replica.IsVoting())
 		} else if reply.NeedsMember {
 			n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot, request.Ballot)
 		}
 		isFromHolder := reply.Promised == request.Ballot
 		if isFromHolder {
-			entry.holder.beginAccept(request.Home, hadTail, reply.Status == wire.StatusOK, now)
+			entry.holder.beginAccept(request.Home)
 		}
 		return reply, isFromHolder
 	})
-}
-
-func (e *cacheEntry) hasTail() bool {
-	return e.replica.GetHead().Version > e.replica.GetCommitted().Version
 }
 
 // hasOperations is false for the empty batch with which a rollback or an admission ends.
@@ -181,7 +166,7 @@ func (n *Node) serveCommit(request *wire.Commit, responder Responder, a attempt)
 // commitOrCatchUp returns false if the commit has to be deferred: it has missed the cache, or its batch may be in a deferred Accept.
 func (n *Node) commitOrCatchUp(entry *cacheEntry, decided history.Head, a attempt) bool {
 	hasBatch := false
-	isCached := n.tryLocked(entry, a, func() { hasBatch = entry.replica.Commit(decided) })
+	isCached := a.tryLocked(entry, func() { hasBatch = entry.replica.Commit(decided) })
 	if !isCached || (!hasBatch && entry.hasEarlierWrite(a)) {
 		return false
 	}

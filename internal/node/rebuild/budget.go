@@ -1,27 +1,18 @@
 package rebuild
 
-import (
-	"sync/atomic"
-
-	"github.com/picoleta/ostraka/internal/base/cluster"
-)
+import "sync/atomic"
 
 // The fetched fragments of all rebuild steps are bounded. Under load, the bound
 // limits the queue on the network link, which the throttle's signals cannot see.
 const (
 	idleBudgetBytes   = 64 << 20
 	loadedBudgetBytes = 2 << 20
-	// hardDiskBudgetBytes holds three steps. The disks then limit the rate on the link.
-	hardDiskBudgetBytes = 3 * cluster.DataCount * hardDiskStepFragmentBytes
 )
 
 // budget counts the bytes that rebuilds hold, from the request until the sync.
 type budget struct{ usedBytes atomic.Int64 }
 
 func (r *Rebuilder) hasBudget() bool {
-	if r.HasHardDiskSources() {
-		return r.budget.usedBytes.Load() < hardDiskBudgetBytes
-	}
 	return r.budget.usedBytes.Load() < int64(r.Throttle.SelectLimit(idleBudgetBytes, loadedBudgetBytes))
 }
 

@@ -35,10 +35,7 @@ func (r *Rebuilder) ReadFragmentsFrom(store kv.Store, request *wire.FetchFragmen
 	reply, byteCount := wire.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
 	isSalvaging := r.isSalvaging(request.Allocation)
 	for i, address := range request.Addresses {
-		if request.IsSpare && kv.IsOnBusyHardDisk(store, replica.MakeFragmentKey(request.Allocation, address)) {
-			return wire.FetchFragmentsReply{Status: wire.StatusNotReady}
-		}
-		fragment, err := replica.ReadPieces(store, request.Allocation, address, request.Selection)
+		fragment, err := replica.ReadFragment(store, request.Allocation, address)
 		reply.HasUnreadable = reply.HasUnreadable || (isSalvaging && err != nil)
 		if errors.Is(err, kv.ErrFragmentDamaged) {
 			r.reportDamage(request.Allocation, address)

@@ -19,10 +19,10 @@ const (
 	delegatedRequestBytes = 256 << 10
 )
 
-// shouldDelegate is false if the throttle or hard disks are the limit. byteCount is the size of the missing fragments.
+// shouldDelegate is false under load, where the throttle is the limit. byteCount is the size of the missing fragments.
 func (f *fragmentFetch) shouldDelegate(byteCount int) bool {
 	return byteCount >= len(f.stripes)*minDelegatedFragmentBytes && !f.isRetry && f.sources[0].Slot != f.slot &&
-		!f.rebuilder.Throttle.IsActive() && !f.rebuilder.HasHardDiskSources()
+		!f.rebuilder.Throttle.IsActive()
 }
 
 // delegateStripes divides the stripes among the sources. The usual rounds then fetch whatever those did not deliver.

@@ -25,10 +25,6 @@ const (
 	loadedStepStripes       = 32
 	maxStepFragmentBytes    = 2 << 20
 	loadedStepFragmentBytes = 128 << 10
-	// hardDiskStepFragmentBytes makes a source's seek short beside its transfer.
-	hardDiskStepFragmentBytes = 4 << 20
-	// Under load, a step is stored in writes of loadedWriteBytes, one for each sync. A save waits for the sync that it joins.
-	loadedWriteBytes = 256 << 10
 	// maxStepScanCount bounds the records that a step reads with the replica locked.
 	maxStepScanCount = 2048
 )
@@ -51,9 +47,6 @@ type rebuildState struct {
 	successorBlobs map[cluster.UniqueID]bool
 	// successorPass rebuilds such a selection. It suspends pass, and its failures prove no loss.
 	successorPass *rebuildPass
-	// remainingWork lacks what has gone missing since its measurement. The Rebuilder's mutex guards it.
-	remainingWork workSize
-	creationTime  time.Duration
 	// hasFailedPass is the result of the last pass, for other tasks to read. A pass that ended for lack of sources does not count.
 	hasFailedPass atomic.Bool
 }
@@ -102,7 +95,6 @@ func (r *Rebuilder) runRebuild(allocation cluster.AllocationID, done func(schedu
 		r.rebuildNextStripes(allocation, group, slot, state, pass, func() { done(scheduler.RepeatAfter(0)) })
 		return
 	}
-	r.updateRemainingWork(state, &entry)
 	if state.pass == nil {
 		r.beginPass(state, &entry, now)
 	}
@@ -137,16 +129,6 @@ func (r *Rebuilder) beginPass(state *rebuildState, entry *inventory.Entry, now t
 	state.hasNewWork = false
 }
 
-// updateRemainingWork repeats the scan only when the backlog has doubled, so all scans together take linear time.
-func (r *Rebuilder) updateRemainingWork(state *rebuildState, entry *inventory.Entry) {
-	if int64(entry.MissingFragments) >= max(2*state.remainingWork.fragmentCount, minMeasuredCount) {
-		work := measureWork(r.Store, entry.Allocation)
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		state.remainingWork = work
-	}
-}
-
 // beginRetainedScan does nothing unless the first scan has ended and has skipped a blob.
 func (p *rebuildPass) beginRetainedScan() {
 	if p.isScanned && p.hasRetained && !p.isRetainedScan {
@@ -162,7 +144,7 @@ func (r *Rebuilder) loadRebuildState(allocation cluster.AllocationID, isNeeded b
 		delete(r.rebuildStates, allocation)
 		delete(r.stalledRebuilds, allocation)
 	} else if r.rebuildStates[allocation] == nil {
-		r.rebuildStates[allocation] = &rebuildState{creationTime: r.Environment.Clock.GetElapsed()}
+		r.rebuildStates[allocation] = &rebuildState{}
 	}
 	return r.rebuildStates[allocation]
 }
@@ -208,9 +190,6 @@ func (r *Rebuilder) rebuildNextStripes(
 		r.Throttle.SelectLimit(wire.MaxRebuiltStripes, loadedStepStripes),
 		r.Throttle.SelectLimit(maxStepFragmentBytes, loadedStepFragmentBytes),
 	}
-	if r.HasHardDiskSources() {
-		limits.byteCount = hardDiskStepFragmentBytes
-	}
 	byteCount := 0
 	var snapshot kv.Snapshot
 	if fetch.isWorthStarting() {
@@ -238,11 +217,11 @@ func (r *Rebuilder) rebuildNextStripes(
 		time.Duration(len(fetch.stripes)+1)*scheduler.FragmentRepairCost+time.Duration(byteCount)*scheduler.ByteCost)
 	r.budget.usedBytes.Add(int64(byteCount))
 	fetch.done = func() {
-		r.storeInPieces(fetch, fetch.stripes, pass, func(position kv.Position) {
-			// Holding the budget until the sync keeps repair from outrunning the disk.
-			r.Store.AfterSync(position, func() { r.releaseBudget(byteCount) })
-			done()
-		})
+		position, succeeded := r.storeStripes(fetch, pass)
+		pass.hasFailed = pass.hasFailed || !succeeded
+		// Holding the budget until the sync keeps repair from outrunning the disk.
+		r.Store.AfterSync(position, func() { r.releaseBudget(byteCount) })
+		done()
 	}
 	if isDelegated {
 		fetch.delegateStripes()
@@ -304,27 +283,9 @@ func (p *rebuildPass) selectBlob(store kv.Reader, allocation cluster.AllocationI
 	return missing.IsSuperseded || !p.isRetainedScan
 }
 
-// storeInPieces calls done with the position of its last write.
-func (r *Rebuilder) storeInPieces(fetch *fragmentFetch, stripes []missingStripe, pass *rebuildPass, done func(kv.Position)) {
-	count := 0
-	for remainingBytes := r.Throttle.SelectLimit(maxStepFragmentBytes, loadedWriteBytes); count < len(stripes) && remainingBytes > 0; count++ {
-		remainingBytes -= erasure.GetFragmentSize(stripes[count].size)
-	}
-	r.Throttle.RecordCost(scheduler.RoleTarget, 0) // The step is paid for, but the throttle must know when it runs.
-	position, succeeded := r.storeStripes(fetch, stripes[:count], pass)
-	pass.hasFailed = pass.hasFailed || !succeeded
-	if count == len(stripes) {
-		done(position)
-		return
-	}
-	r.Store.AfterSync(position, func() {
-		r.Environment.Clock.AfterFunc(0, func() { r.storeInPieces(fetch, stripes[count:], pass, done) })
-	})
-}
-
 // storeStripes rebuilds the node's fragments, and then stores them in one write.
-func (r *Rebuilder) storeStripes(fetch *fragmentFetch, stripes []missingStripe, pass *rebuildPass) (position kv.Position, succeeded bool) {
-	allocation, slot, byteCount := fetch.allocation, fetch.slot, int64(0)
+func (r *Rebuilder) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (position kv.Position, succeeded bool) {
+	allocation, slot, stripes := fetch.allocation, fetch.slot, fetch.stripes
 	rebuilt := make([]replica.RebuiltFragment, 0, len(stripes))
 	for i := range stripes {
 		stripe := &stripes[i]
@@ -338,7 +299,6 @@ func (r *Rebuilder) storeStripes(fetch *fragmentFetch, stripes []missingStripe, 
 			}
 			continue
 		}
-		byteCount += int64(len(fragment))
 		rebuilt = append(rebuilt, replica.RebuiltFragment{Missing: stripe.blob, Stripe: stripe.index, Fragment: fragment})
 	}
 	status := host.ApplyToReplica(r.Replicas, allocation, wire.StatusNotMember, func(replica *replica.Replica) wire.Status {
@@ -349,11 +309,6 @@ func (r *Rebuilder) storeStripes(fetch *fragmentFetch, stripes []missingStripe, 
 	})
 	if status == wire.StatusOK {
 		r.Progress.AddItems(len(rebuilt))
-		r.Progress.AddBytes(byteCount)
-		r.mutex.Lock()
-		work := &r.rebuildStates[allocation].remainingWork
-		work.fragmentCount, work.byteCount = work.fragmentCount-int64(len(rebuilt)), work.byteCount-byteCount
-		r.mutex.Unlock()
 	}
 	return position, status == wire.StatusOK && len(rebuilt) == len(stripes)
 }

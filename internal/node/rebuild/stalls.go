@@ -34,6 +34,14 @@ type stalledRebuild struct {
 	isOutdated bool
 }
 
+// IsBlobLost reports whether the last pass of repair has proved that a stripe of blob cannot be rebuilt.
+func (r *Rebuilder) IsBlobLost(allocation cluster.AllocationID, blob cluster.UniqueID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stalled := r.stalledRebuilds[allocation]
+	return stalled != nil && containsBlob(stalled.blobs, blob)
+}
+
 func (r *Rebuilder) isStalled(allocation cluster.AllocationID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -14,9 +14,6 @@ type Backlog struct {
 	StalledFragmentCount uint64
 	// ItemRate is the recent number of finished catch-ups, admissions and fragments each second.
 	ItemRate float64
-	// MissingBytes estimates the size of the missing fragments that are not stalled. ByteRate of them are rebuilt each second.
-	MissingBytes int64
-	ByteRate     float64
 	// Share is the part of one core that the throttle allows, or 0 if it does not limit the work.
 	Share float64
 }
@@ -33,10 +30,8 @@ func (r *Repairer) GetBacklog() Backlog {
 	backlog := Backlog{
 		UnverifiedGroupCount: unverifiedCount,
 		JoiningCount:         r.Admissions.CountTasks(), LaggingCount: len(r.FindLaggingAllocations()),
-		MissingBytes: r.EstimateMissingBytes(), Share: r.Throttle.GetShare(),
+		ItemRate: r.Progress.GetRate(r.Environment.Clock.GetElapsed()), Share: r.Throttle.GetShare(),
 	}
-	now := r.Environment.Clock.GetElapsed()
-	backlog.ItemRate, backlog.ByteRate = r.Progress.GetRate(now), r.Progress.GetByteRate(now)
 	r.VisitAllEntries(func(entry *inventory.Entry) { backlog.MissingFragmentCount += int(entry.MissingFragments) })
 	backlog.StalledFragmentCount = r.CountStalledFragments()
 	return backlog

@@ -102,12 +102,6 @@ func (r *Repairer) Start() {
 	r.scheduleTick()
 }
 
-// Close releases all snapshots of the store. No task may be running or follow.
-func (r *Repairer) Close() {
-	r.Replicator.Close()
-	r.CloseListing()
-}
-
 // StoreInitialState writes what a new store must remember across a restart: that it needs no check, and when its first scrub is due.
 func (r *Repairer) StoreInitialState() {
 	r.StoreInitialScrubState()

@@ -210,19 +210,3 @@ func TestTemporaryReadErrorDiscardsNothing(t *testing.T) {
 	c.RequireConverged(0)
 	require.Equal(t, "content", client.Get("file"))
 }
-
-func TestScrubListsALargeAllocationInThrottledSteps(t *testing.T) {
-	const fileCount = 2000
-	c, client := startCluster(t)
-	for index := range fileCount {
-		client.Put(fmt.Sprint("file", index), "content")
-	}
-	c.RepairOptions.FixedShare = 0.004
-	c.RequireConverged(time.Second)
-	c.RestartNodes(1)
-	c.Clock.Advance(5 * time.Second)
-	getRepairer(c, 1).SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
-	c.Clock.Advance(10 * time.Millisecond)
-	require.Equal(t, scrub.Status{IsRunning: true, Serial: 1}, getRepairer(c, 1).GetScrubStatus())
-	require.Equal(t, scrub.Status{Serial: 1, CheckedCount: fileCount}, waitForScrub(t, c, 1, 1))
-}

@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/node/scheduler"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -50,14 +48,7 @@ func (r *Repairer) serveFetchBatch(request *wire.FetchBatch, reply func(codec.Va
 		readCount += len(request.Fragments[i].Addresses)
 	}
 	cost := scheduler.MessageCost + time.Duration(readCount)*scheduler.ReadCost
-	r.Throttle.ObservePeerDeadline(request.DeadlinePercent)
-	r.Throttle.RunPaced(scheduler.RoleSource, cost, func() {
-		batch := r.readBatch(request)
-		reply(batch)
-		for i := range batch.Fragments {
-			bufferpool.Release(batch.Fragments[i].Fragments...)
-		}
-	})
+	r.Throttle.RunPaced(scheduler.RoleSource, cost, func() { reply(r.readBatch(request)) })
 }
 
 func (r *Repairer) readBatch(request *wire.FetchBatch) *wire.FetchBatchReply {
@@ -71,16 +62,8 @@ func (r *Repairer) readBatch(request *wire.FetchBatch) *wire.FetchBatchReply {
 		reply.Histories = append(reply.Histories, *page)
 		byteCount, recordCount = byteCount+wire.CountBytes(page.Batches), recordCount+len(page.Batches)
 	}
-	var keys [][]byte
 	for i := range request.Fragments {
-		for _, address := range request.Fragments[i].Addresses {
-			keys = append(keys, replica.MakeFragmentKey(request.Fragments[i].Allocation, address))
-		}
-	}
-	var store kv.Store
-	store, reply.UsesHardDisk = kv.PreloadForRepair(r.Store, keys)
-	for i := range request.Fragments {
-		reply.Fragments[i] = r.ReadFragmentsFrom(store, &request.Fragments[i])
+		reply.Fragments[i] = r.ReadFragments(&request.Fragments[i])
 		byteCount += wire.CountBytes(reply.Fragments[i].Fragments)
 	}
 	r.Throttle.RecordCost(scheduler.RoleSource, time.Duration(recordCount)*scheduler.ReadCost+time.Duration(byteCount)*scheduler.ByteCost)

@@ -21,7 +21,6 @@ func (r *Repairer) scheduleTick() {
 			r.ComparePeriodically()
 		}
 		r.Progress.TakeSample(clock.GetElapsed())
-		r.UpdateDeadlines()
 		r.ScheduleScrub()
 		r.scheduleTick()
 	})

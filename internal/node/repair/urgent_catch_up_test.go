@@ -12,7 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
-func TestUrgentCatchUpIsThrottledWithinABound(t *testing.T) {
+func TestKnownBugUrgentCatchUpIsNotThrottled(t *testing.T) {
 	const batchCount = 300
 	measureCatchUp := func(fixedShare float64, isUrgent bool) time.Duration {
 		c, client := startCluster(t)
@@ -37,9 +37,8 @@ func TestUrgentCatchUpIsThrottledWithinABound(t *testing.T) {
 		return c.Clock.GetElapsed() - startTime
 	}
 	require.Greater(t, measureCatchUp(0.05, false), 2*measureCatchUp(4, false))
-	unthrottled, throttled := measureCatchUp(4, true), measureCatchUp(0.05, true)
-	require.Greater(t, throttled, unthrottled+5*time.Millisecond)
-	require.Less(t, measureCatchUp(0.001, true), unthrottled+11*time.Millisecond)
+	require.Equal(t, measureCatchUp(4, true), measureCatchUp(0.05, true), "the bug no longer shows: delete this test and its known issue")
+	t.Skip("known bug: a catch-up that a client awaits ignores the repair throttle under foreground load")
 }
 
 // An installing member refuses Prepare, so no Accept shows it that a write waits.

@@ -78,7 +78,7 @@ func (v *Verification) ListVersions() (atBaseline, reached map[uint64]uint64) {
 // getLastVersion includes the tail, because a tentative batch may have been acknowledged.
 func (r *Repairer) getLastVersion(entry *inventory.Entry) uint64 {
 	version := entry.Version
-	if entry.HasTail || entry.HasGap {
+	if entry.HasTail {
 		r.Replicas.WithReplica(entry.Allocation, func(replica *replica.Replica) { version = max(version, replica.GetHead().Version) })
 	}
 	return version

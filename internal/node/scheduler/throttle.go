@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,12 +18,7 @@ const (
 	// writeCredit raises the floor for each foreground write, by the cost of repairing one. A backlog grows with
 	// the rate of writes, so with a fixed floor a busy node would need many times the length of its outage.
 	writeCredit = 100 * time.Microsecond
-	// maxDeadlineShare bounds the floor that deadlines set. A peer's lasts for shareLifetime.
-	maxDeadlineShare = 1.0
-	// The share doubles with a surplus of doublingSampleCount samples. An interval counts as minSampleCount further ones.
-	doublingSampleCount = 100
-	minSampleCount      = 5
-	// It changes by at most these factors in each adjustmentInterval in which it limited work.
+	// The share changes by one of these factors in each adjustmentInterval in which it limited work.
 	increaseFactor     = 1.2
 	decreaseFactor     = 0.5
 	adjustmentInterval = 100 * time.Millisecond
@@ -41,9 +35,11 @@ const (
 	// maxDebtPeriod bounds how long one expensive item delays the next.
 	maxDebtPeriod = 2 * time.Second
 
-	// These fractions of the samples may be late because of background work.
-	writeTolerance  = 0.01
-	wakeUpTolerance = 0.25
+	// A sample is late if it exceeds twice the usual latency by lateMargin.
+	lateMargin = 2 * time.Millisecond
+	// Above these percentages of late samples in one interval, the node is congested.
+	maxLateWritePercent  = 5
+	maxLateWakeUpPercent = 25
 )
 
 // The nominal costs of work.
@@ -67,7 +63,7 @@ const (
 )
 
 // Throttle paces background work while the node, or a peer that it reads from, serves clients.
-// The share rises while foreground latency is unaffected, and falls when background work raises it.
+// The share rises while foreground latency is unaffected, and halves when it is.
 type Throttle struct {
 	clock wire.Clock
 	// fixedShare replaces the adaptive share, unless it is 0.
@@ -76,19 +72,44 @@ type Throttle struct {
 	requestTime, peerLoadTime atomic.Int64
 	writes, wakeUps           latencySignal
 	isPaused                  atomic.Bool
-	activity                  activityLog
 
 	mutex      sync.Mutex
 	share      float64
 	adjustedAt time.Duration
 	// resetAt is when share was last set to initialShare.
 	resetAt time.Duration
-	// deadlineShare is what the node's own rebuilds need. peerShare is the highest recent need of a peer, as of peerShareTime.
-	deadlineShare, peerShare float64
-	peerShareTime            time.Duration
 	// Work of each role may start while its balance is not negative.
 	balances   [roleCount]time.Duration
 	refilledAt time.Duration
+}
+
+// latencySignal counts the samples that are far above the usual latency. Concurrent samples may overwrite each other's estimate.
+type latencySignal struct {
+	// usual follows the lower quartile, which congestion hardly moves.
+	usual                  atomic.Int64
+	sampleCount, lateCount atomic.Int64
+}
+
+func (s *latencySignal) addSample(latency time.Duration) {
+	usual := time.Duration(s.usual.Load())
+	switch step := 1 + usual/256; {
+	case usual == 0:
+		usual = latency
+	case latency > usual:
+		usual += step
+	default:
+		usual = max(usual-3*step, 1)
+	}
+	s.usual.Store(int64(usual))
+	s.sampleCount.Add(1)
+	if latency > 2*usual+lateMargin {
+		s.lateCount.Add(1)
+	}
+}
+
+// resetAndCheckLateness reports whether more than percent of the samples since the last call were late.
+func (s *latencySignal) resetAndCheckLateness(percent int64) bool {
+	return 100*s.lateCount.Swap(0) > percent*s.sampleCount.Swap(0)
 }
 
 // NewThrottle presumes load, because clients find a node that has just started only after a while.
@@ -118,7 +139,7 @@ func (t *Throttle) ObserveRequest() {
 
 // ObserveWrite must be called when a write that began at start is durable.
 func (t *Throttle) ObserveWrite(start time.Duration) {
-	t.writes.addSample(t.clock.GetElapsed()-start, t.activity.wasActive(start))
+	t.writes.addSample(t.clock.GetElapsed() - start)
 }
 
 // HasClients reports whether this node has served a client recently.
@@ -182,7 +203,6 @@ func (t *Throttle) RecordCost(role Role, cost time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.refill(now)
-	t.activity.recordWork(now, cost)
 	t.balances[role] = max(t.balances[role]-cost, -time.Duration(t.share*float64(maxDebtPeriod)))
 }
 
@@ -201,46 +221,21 @@ func (t *Throttle) adjustShare(now time.Duration) {
 		return
 	}
 	floor := min(max(float64(t.writes.sampleCount.Load())*float64(writeCredit)/float64(now-t.adjustedAt), minShare), maxShare)
-	if floor = max(floor, t.deadlineShare); now-t.peerShareTime <= shareLifetime {
-		floor = max(floor, t.peerShare)
-	}
-	surplus := minSampleCount + t.writes.takeSurplus(writeTolerance) + min(t.wakeUps.takeSurplus(wakeUpTolerance), 0)
-	switch factor := min(max(math.Exp2(surplus/doublingSampleCount), decreaseFactor), increaseFactor); {
+	areWritesLate, areWakeUpsLate := t.writes.resetAndCheckLateness(maxLateWritePercent), t.wakeUps.resetAndCheckLateness(maxLateWakeUpPercent)
+	switch {
 	case now-t.adjustedAt > shareLifetime:
 		t.share, t.resetAt = initialShare, now
-	case factor < 1 || now-t.resetAt >= increaseDelay:
-		t.share = min(t.share*factor, maxShare)
+	case areWritesLate || areWakeUpsLate:
+		t.share *= decreaseFactor
+	case now-t.resetAt >= increaseDelay:
+		t.share = min(t.share*increaseFactor, maxShare)
 	}
 	t.share, t.adjustedAt = max(t.share, floor), now
 }
 
-// SetDeadlineShare sets a floor that no foreground latency lowers.
-func (t *Throttle) SetDeadlineShare(share float64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.deadlineShare = min(share, maxDeadlineShare)
-}
-
-// GetDeadlinePercent returns that floor, for the sources of a rebuild.
-func (t *Throttle) GetDeadlinePercent() uint8 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return uint8(math.Ceil(100 * t.deadlineShare))
-}
-
-// ObservePeerDeadline takes the result of GetDeadlinePercent on a node that fetches from this one.
-func (t *Throttle) ObservePeerDeadline(percent uint8) {
-	now, share := t.clock.GetElapsed(), min(float64(percent)/100, maxDeadlineShare)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if share >= t.peerShare || now-t.peerShareTime > shareLifetime {
-		t.peerShare, t.peerShareTime = share, now
-	}
-}
-
 // observeWakeUp samples the lateness of a timer. It shows the wait for a core, which a request suffers before the node sees it.
 func (t *Throttle) observeWakeUp(due time.Duration) {
-	t.wakeUps.addSample(t.clock.GetElapsed()-due, t.activity.wasActive(due))
+	t.wakeUps.addSample(t.clock.GetElapsed() - due)
 }
 
 // RunPaced charges cost, and calls work when the earlier work of role is paid for.

@@ -1,15 +1,12 @@
 package scrub
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/scheduler"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -24,55 +21,45 @@ type stripeRange struct {
 	first, end uint32
 }
 
-// rangeListing is a scan of an allocation's references that lasts for several steps.
-type rangeListing struct {
-	view     kv.Snapshot
-	nextKey  []byte
-	isListed map[stripeRange]bool
-}
-
-// CloseListing releases the snapshot of an unfinished listing. No step may be running.
-func (s *Scrubber) CloseListing() {
-	if s.listing != nil {
-		s.listing.view.Close()
-		s.listing = nil
-	}
-}
-
-// listRanges continues to list what the references cover, from the cursor's blob on, and reports whether it has finished.
-func (s *scrubStep) listRanges() bool {
-	if s.scrubber.listing == nil {
-		s.scrubber.listing = &rangeListing{view: s.scrubber.Store.NewSnapshot(), isListed: map[stripeRange]bool{}}
-	}
-	listing, firstBlob := s.scrubber.listing, cluster.ParseUniqueKey(s.cursor.key)
-	for reference := range history.ScanReferences(listing.view, s.cursor.allocation, listing.nextKey) {
-		if s.cost >= scheduler.BurstCost {
-			listing.nextKey = bytes.Clone(reference.Key)
-			return false
-		}
-		s.cost += scheduler.ReadCost / 4
+// listRanges lists what the references cover, from the cursor's blob on. Its cost is charged as the ranges are read.
+func (s *scrubStep) listRanges() {
+	firstBlob, isListed := cluster.ParseUniqueKey(s.cursor.key), map[stripeRange]bool{}
+	for reference := range history.ScanReferences(s.view, s.cursor.allocation, nil) {
 		for _, extent := range reference.Extents {
-			if extent.Blob.ID.Compare(firstBlob) >= 0 && !s.replaceAbsentInlineFragment(listing.view, reference.Key, extent.Blob) {
+			if extent.Blob.ID.Compare(firstBlob) >= 0 {
 				first, end := erasure.CountStripes(extent.Offset+1)-1, erasure.CountStripes(extent.Offset+extent.Length)
-				listing.isListed[stripeRange{extent.Blob, first, end}] = true
+				isListed[stripeRange{extent.Blob, first, end}] = true
 			}
 		}
 	}
-	s.ranges = slices.SortedFunc(maps.Keys(listing.isListed), func(a, b stripeRange) int {
+	s.ranges = slices.SortedFunc(maps.Keys(isListed), func(a, b stripeRange) int {
 		return cmp.Or(a.blob.ID.Compare(b.blob.ID), cmp.Compare(a.first, b.first), cmp.Compare(a.end, b.end))
 	})
-	s.scrubber.CloseListing()
-	return true
+	s.replaceAbsentInlineFragments()
 }
 
-// replaceAbsentInlineFragment does not wait for the cursor, because only a current reference tells such a blob from a released one.
-func (s *scrubStep) replaceAbsentInlineFragment(view kv.Reader, referenceKey []byte, blob history.Blob) (isAbsent bool) {
-	allocation, address := s.cursor.allocation, wire.FragmentAddress{Blob: blob.ID, Slot: s.slot}
-	isAbsent = blob.ID.IsInline() && view.Get(replica.MakeFragmentKey(allocation, address)) == nil &&
-		!replica.IsBlobMissing(view, allocation, blob.ID)
-	if isAbsent && s.scrubber.rebuilder.RequestReplacement(allocation, referenceKey, blob, address) {
-		s.CheckedCount++
-		s.DamagedCount++
+// replaceAbsentInlineFragments does not wait for the cursor, because only a current reference tells such a blob from a released one.
+func (s *scrubStep) replaceAbsentInlineFragments() {
+	allocation, isAbsent := s.cursor.allocation, map[cluster.UniqueID]bool{}
+	for _, stripes := range s.ranges {
+		id := stripes.blob.ID
+		key := replica.MakeFragmentKey(allocation, wire.FragmentAddress{Blob: id, Slot: s.slot})
+		if id.IsInline() && s.view.Get(key) == nil && !replica.IsBlobMissing(s.view, allocation, id) {
+			isAbsent[id] = true
+		}
 	}
-	return isAbsent
+	if len(isAbsent) == 0 {
+		return
+	}
+	s.ranges = slices.DeleteFunc(s.ranges, func(stripes stripeRange) bool { return isAbsent[stripes.blob.ID] })
+	for reference := range history.ScanReferences(s.view, allocation, nil) {
+		for _, extent := range reference.Extents {
+			address := wire.FragmentAddress{Blob: extent.Blob.ID, Slot: s.slot}
+			if isAbsent[address.Blob] && s.scrubber.rebuilder.RequestReplacement(allocation, reference.Key, extent.Blob, address) {
+				delete(isAbsent, address.Blob)
+				s.CheckedCount++
+				s.DamagedCount++
+			}
+		}
+	}
 }

@@ -21,7 +21,7 @@ const (
 	// DefaultInterval lets a node with 11 TB finish a pass at the throttle's floor.
 	DefaultInterval = 14 * 24 * time.Hour
 	// scrubSaveInterval bounds the work that a restart repeats.
-	scrubSaveInterval = time.Second
+	scrubSaveInterval = 2 * time.Second
 )
 
 var scrubKey = append([]byte{byte(kv.SpaceNode)}, "scrub"...)
@@ -68,7 +68,6 @@ type Scrubber struct {
 	// incomplete has the allocations that lacked a fragment when the pass left them.
 	incomplete []cluster.AllocationID
 	savedAt    time.Duration
-	listing    *rangeListing
 
 	mutex sync.Mutex
 	// state is changed only by the task.
@@ -121,7 +120,7 @@ func (s *Scrubber) getScrubPeriod() int64 {
 
 func (s *Scrubber) updateScrubState(state scrubState, mustSave bool) {
 	now := s.Environment.Clock.GetElapsed()
-	if mustSave || (now-s.savedAt >= scrubSaveInterval && s.listing == nil) {
+	if mustSave || now-s.savedAt >= scrubSaveInterval {
 		s.savedAt = now
 		s.Store.Write([]kv.Mutation{{Key: scrubKey, Value: codec.Encode(&state)}})
 	}
@@ -155,7 +154,6 @@ func (s *Scrubber) runScrub(_ struct{}, done func(scheduler.Outcome)) {
 	if s.needsNewPass(&state, requestedSerial) {
 		state = scrubState{Status: Status{IsRunning: true, Serial: requestedSerial}, period: s.getScrubPeriod()}
 		s.allocations = nil
-		s.CloseListing()
 		s.rebuilder.InvalidateStalls()
 		s.updateScrubState(state, true)
 		// The comparison finds the replicas whose state differs from that of the other members.

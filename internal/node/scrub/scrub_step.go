@@ -33,12 +33,14 @@ func (s *scrubCursor) Code(c *codec.Codec) {
 type scrubStep struct {
 	*scrubState
 	scrubber *Scrubber
+	view     kv.Snapshot
 	slot     cluster.Slot
 	cost     time.Duration
 }
 
 func (s *Scrubber) scrubNextFragments(state *scrubState) {
-	step := scrubStep{scrubState: state, scrubber: s}
+	step := scrubStep{scrubState: state, scrubber: s, view: s.Store.NewSnapshot()}
+	defer step.view.Close()
 	for len(s.allocations) > 0 && step.cost < scheduler.BurstCost {
 		allocation := s.allocations[0]
 		if state.cursor.allocation != allocation {
@@ -59,7 +61,6 @@ func (s *Scrubber) scrubNextFragments(state *scrubState) {
 func (s *scrubStep) scrubAllocation() bool {
 	group, slot := s.scrubber.FindMembership(s.cursor.allocation.Group)
 	if group == nil {
-		s.scrubber.CloseListing()
 		return true
 	}
 	s.slot, s.cost = slot, s.cost+scheduler.MessageCost
@@ -68,14 +69,14 @@ func (s *scrubStep) scrubAllocation() bool {
 		s.scrubber.replicator.CheckCompleteness(s.cursor.allocation)
 		s.scrubber.contentComparisons.Add(s.cursor.allocation, 0)
 	}
-	if s.ranges == nil && !s.listRanges() {
-		return false
+	if s.ranges == nil {
+		s.listRanges()
 	}
 	for ; len(s.ranges) > 0; s.ranges = s.ranges[1:] {
 		if !s.scrubRange(&s.ranges[0]) {
 			return false
 		}
-		s.cost += scheduler.ReadCost / 16 // Earlier ranges may have covered all of it.
+		s.cost += scheduler.ReadCost / 4
 	}
 	s.ranges = nil
 	return true

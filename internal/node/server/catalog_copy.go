@@ -23,8 +23,6 @@ var catalogPrefix = append([]byte{byte(kv.SpaceNode)}, "allocation/"...)
 // catalogCopy keeps the names and tombstones of the allocations in the node's groups, for a recovery of the controllers.
 type catalogCopy struct {
 	store kv.Store
-	// listingMutex keeps an earlier listing from replacing a later one.
-	listingMutex sync.Mutex
 	// mutex orders the writes, and guards digests.
 	mutex sync.Mutex
 	// digests has the groups that have been compared with the controllers since the start.
@@ -60,7 +58,7 @@ func (c *catalogCopy) readEntries(group cluster.GroupID) map[cluster.AllocationI
 	entries := readStoredEntries(snapshot, group)
 	for id, header := range replica.ScanReplicas(snapshot, group) {
 		_, isStored := entries[id]
-		hasHistory := header.GetDecided().Version > 0 || len(header.TailWithoutFragments) > 0
+		hasHistory := header.State.Head.Version > 0 || len(header.TailWithoutFragments) > 0
 		if header.State.Deleted || (hasHistory && !isStored) {
 			entries[id] = api.CatalogEntry{Allocation: api.Allocation{ID: id}, IsDeleted: header.State.Deleted}
 		}
@@ -70,13 +68,6 @@ func (c *catalogCopy) readEntries(group cluster.GroupID) map[cluster.AllocationI
 		}
 	}
 	return entries
-}
-
-// findName returns "" unless the node has the name of the allocation.
-func (c *catalogCopy) findName(id cluster.AllocationID) string {
-	var entry api.CatalogEntry
-	_ = json.Unmarshal(c.store.Get(makeCatalogKey(id)), &entry) // Only an absent value fails.
-	return entry.Name
 }
 
 func (c *catalogCopy) listAllEntries() []api.CatalogEntry {
@@ -101,8 +92,7 @@ func (c *catalogCopy) updateGroup(group cluster.GroupID, update func(entries map
 	c.digests[group] = 0
 	for id, entry := range updated {
 		c.digests[group] ^= entry.GetFingerprint()
-		if previous, isStored := stored[id]; !isStored || previous.Name != entry.Name || previous.PredecessorSerial != entry.PredecessorSerial ||
-			previous.AdoptionCount != entry.AdoptionCount || !slices.Equal(previous.OverruledSerials, entry.OverruledSerials) {
+		if previous, isStored := stored[id]; !isStored || previous.Name != entry.Name {
 			mutations = append(mutations, encodeCatalogEntry(entry))
 		}
 	}
@@ -152,8 +142,6 @@ func (c *catalogCopy) getDigest(group cluster.GroupID) (digest uint64, isCompare
 
 // synchronizeGroup gives the controllers the entries that they lack, and then stores theirs. Absence on either side never deletes.
 func (c *catalogCopy) synchronizeGroup(ctx context.Context, client *api.NodeClient, group cluster.GroupID) error {
-	c.listingMutex.Lock()
-	defer c.listingMutex.Unlock()
 	// The local entries are read first, so that the listing has each that the controllers know.
 	unknown, listed := c.readEntries(group), map[cluster.AllocationID]api.CatalogEntry{}
 	for entry, err := range client.ScanCatalog(ctx, group) {
@@ -162,7 +150,7 @@ func (c *catalogCopy) synchronizeGroup(ctx context.Context, client *api.NodeClie
 		}
 		own, isOwn := unknown[entry.ID]
 		isDeletionNew := own.IsDeleted && !entry.IsDeleted
-		isNameNew := (entry.HasProvisionalName() || own.AdoptionCount > entry.AdoptionCount) && own.Name != "" && own.Name != entry.Name
+		isNameNew := entry.HasProvisionalName() && own.Name != "" && own.Name != entry.Name
 		if !isOwn || (!isDeletionNew && !isNameNew) {
 			delete(unknown, entry.ID)
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 const (
@@ -50,7 +49,7 @@ func (s *server) synchronizeCatalog(
 		}
 		if isCompared && !mismatch.isDue(now) {
 			waiting[group] = mismatch
-		} else if err := s.synchronizeGroup(ctx, group); err != nil {
+		} else if err := s.catalog.synchronizeGroup(ctx, s.control, group); err != nil {
 			return earlier, fmt.Errorf("group %d: %w", group, err)
 		}
 	}
@@ -61,10 +60,8 @@ func (s *server) synchronizeCatalog(
 func (s *server) followCatalog(ctx context.Context) {
 	logCompletion := sync.OnceFunc(func() { s.config.Logger.Info("the node has a copy of the catalog of its groups") })
 	var waiting map[cluster.GroupID]catalogMismatch
-	var compositions map[cluster.GroupID]groupComposition
 	for {
 		digests, changed := s.control.WatchCatalogDigests()
-		compositions = s.observeMemberChanges(compositions)
 		var err error
 		waiting, err = s.synchronizeCatalog(ctx, digests, waiting)
 		if err != nil {
@@ -83,12 +80,4 @@ func (s *server) followCatalog(ctx context.Context) {
 		case <-retry:
 		}
 	}
-}
-
-// collectReportAfterCatalog first copies the catalog that request names, so that the report's sync covers it.
-func (s *server) collectReportAfterCatalog(ctx context.Context, request *api.ReportRequest) api.NodeReport {
-	lacksCatalog := request.CatalogGroup != 0 && s.synchronizeGroup(ctx, request.CatalogGroup) != nil
-	report := s.collectReport(request)
-	report.LacksCatalog = lacksCatalog
-	return report
 }

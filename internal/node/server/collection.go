@@ -5,11 +5,8 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/engine/feed"
 	"github.com/picoleta/ostraka/internal/engine/router"
-	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/node/gc"
-	"github.com/picoleta/ostraka/internal/node/relocation"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -21,27 +18,22 @@ const coordinatorCapacity = 256
 
 // makeCollectionOptions sends the collector's operations to each allocation's home gateway, whose ballot they then share.
 func (s *server) makeCollectionOptions(ctx context.Context, own *wire.Environment) gc.Options {
-	env := &wire.Environment{Transport: own.Transport, Clock: own.Clock, Directory: s.foreign, IDs: own.IDs, Random: own.Random}
+	env := new(*own)
+	env.Directory = s.foreign
 	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{
 		Resolve: s.control.ResolveGateway, Directory: s.control, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger,
 	})
 	context.AfterFunc(ctx, gateways.Close)
 	s.router = router.New(router.Config{
-		Environment: env, Gateways: gateways, ListGateways: s.control.ListCachedGateways, CountBytesInTransit: s.peers.CountBytesInTransit,
+		Environment: env, Gateways: gateways, ListGateways: s.control.ListCachedGateways,
 		Self: wire.Home{Node: cluster.NodeID(s.credentials.Self.ID)}, CoordinatorCapacity: coordinatorCapacity,
 	})
-	s.watches = feed.NewHub(env, s.router.GetCoordinator)
-	stager := staging.NewStager(env)
 	return gc.Options{
 		Timeouts: s.config.Collection, ForeignEnvironment: env, CapacityBytes: s.disk.store.GetUsage().Capacity,
-		Relocate: func(request gc.RelocationRequest, done func(uint64, error)) {
-			started := &relocation.Relocation{Environment: env, Stager: stager, Router: s.router, RelocationRequest: request}
-			started.Start(func(version uint64, err error) { go s.gate.run(func() { done(version, err) }) })
-		},
-		PlanLocations: func(request history.PlanRequest, done func(history.Plan, error)) {
+		PlanLocations: func(owner cluster.AllocationID, placement history.Placement, done func([]history.Location, error)) {
 			go func() {
-				plan, err := s.control.PlanLocations(ctx, request)
-				s.gate.run(func() { done(plan, err) })
+				locations, err := s.control.PlanLocations(ctx, api.LocationRequest{Owner: owner, Placement: placement})
+				s.gate.run(func() { done(locations, err) })
 			}()
 		},
 		Submit: func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {

@@ -5,8 +5,6 @@ package server
 import (
 	"log/slog"
 
-	"github.com/picoleta/ostraka/internal/audit"
-	"github.com/picoleta/ostraka/internal/base/emulateddisk"
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/node/repair"
@@ -21,8 +19,6 @@ type Config struct {
 	DataDirectory string
 	// BulkDirectory, if set, is an existing directory on a second device, for large fragments.
 	BulkDirectory string
-	// EmulatedDisk, if it has a bandwidth, slows BulkDirectory, or else DataDirectory. It is only for measurements: journal/hard-disks.md.
-	EmulatedDisk emulateddisk.Timing
 	// ListenAddress is the host:port to bind.
 	ListenAddress string
 	// AdvertiseAddress is the host:port that peers dial. The default is the address that is bound.
@@ -37,8 +33,6 @@ type Config struct {
 	CapacityBytes int64
 	Collection    gc.Timeouts
 	Repair        repair.Options
-	// AuditLog, if set, records the requests of users.
-	AuditLog *audit.Log
 	// Monitor, if set, serves the process's metrics and readiness.
 	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default.

@@ -30,7 +30,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
 	}
 	// Package forward authenticates the peer, for the whole connection.
-	handleForwarded, err := forward.NewHandler(ctx, s.router, s.watches, peer, s.control)
+	handleForwarded, err := forward.NewHandler(ctx, s.router, peer, s.control)
 	if err != nil {
 		return nil, err
 	}
@@ -59,11 +59,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		}
 		switch wire.GetMessage(kind).Service {
 		case wire.ServiceCatalog:
-			if kind == wire.KindAwaitPurge {
-				sender.serveAwaitPurge(payload, responder)
-			} else {
-				sender.serveNaming(payload, responder)
-			}
+			sender.serveNaming(payload, responder)
 		case wire.ServiceMap:
 			if kind == wire.KindFetchRevocations {
 				sender.serveFetchRevocations(payload, responder)

@@ -12,9 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/picoleta/ostraka/internal/base/emulateddisk"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -73,9 +70,6 @@ func newDataDirectory(config *Config, onFatal func(error)) *dataDirectory {
 	options := storage.Options{
 		BulkDirectory: config.BulkDirectory, Capacity: config.CapacityBytes,
 		OnFatal: onFatal, VerifyFragment: verifyFragment, Logger: config.Logger,
-	}
-	if config.EmulatedDisk.BytesPerSecond > 0 {
-		options.FS = emulateddisk.Wrap(vfs.Default, cmp.Or(config.BulkDirectory, config.DataDirectory), config.EmulatedDisk)
 	}
 	return &dataDirectory{path: config.DataDirectory, options: options, unreadableTimeout: defaultUnreadableTimeout}
 }

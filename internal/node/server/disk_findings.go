@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/node/storage"
 )
 
 const (
@@ -16,7 +15,6 @@ const (
 	findingFragmentsDamaged  api.FindingKind = "fragments_damaged"
 	findingReadsFailing      api.FindingKind = "reads_failing"
 	findingResourceExhausted api.FindingKind = "resource_exhausted"
-	findingHardDiskStalled   api.FindingKind = "hard_disk_stalled"
 
 	// The status names a failed read for this long.
 	damageReportDuration    = 24 * time.Hour
@@ -26,13 +24,7 @@ const (
 // listDiskFindings names the failed reads, and the stores that are set aside and still exist.
 // filesErr is the result of Store.CheckFiles.
 func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
-	if errors.Is(filesErr, storage.ErrBulkStalled) {
-		findings = append(findings, api.Finding{
-			Kind: findingHardDiskStalled, Severity: api.HealthDegraded,
-			Description: fmt.Sprintf("the disk of %q does not respond, so the node does not count toward redundancy", s.config.BulkDirectory),
-			NextStep:    "check that disk and the kernel's log; if it stays hung, the node counts as down, and is replaced",
-		})
-	} else if filesErr != nil {
+	if filesErr != nil {
 		findings = append(findings, api.Finding{
 			Kind: api.FindingStoreFilesMissing, Severity: api.HealthDegraded,
 			Description: fmt.Sprintf("files of its store are deleted or inaccessible, so it does not count toward redundancy: %q", filesErr),
@@ -54,7 +46,7 @@ func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
 			NextStep:    "the node replaces them; check the disk, and drain the node if the count grows",
 		})
 	}
-	if failures.Err != nil && failures.ErrAge < readErrorReportDuration && !errors.Is(failures.Err, storage.ErrBulkStalled) {
+	if failures.Err != nil && failures.ErrAge < readErrorReportDuration {
 		findings = append(findings, api.Finding{
 			Kind: findingReadsFailing, Severity: api.HealthDegraded,
 			Description: fmt.Sprintf("cannot read fragments: %q", failures.Err),

@@ -30,20 +30,14 @@ func newDiskQueue(gate *callbackGate) node.DiskQueue {
 		node.PriorityRepair: taskqueue.NewPool(repairWorkerCount),
 		node.PriorityLog:    taskqueue.NewPool(logWorkerCount),
 	}
-	config := limiter.AdmissionConfig{
+	foreground := limiter.NewAdmission[cluster.AllocationID](limiter.AdmissionConfig{
 		Capacity: foregroundWorkerCount, GroupCapacity: maxAllocationWorkers,
 		GetElapsed: clock.Clock{}.GetElapsed, Schedule: func(delay time.Duration, task func()) { time.AfterFunc(delay, task) },
-	}
-	// Large fragments may be on a hard disk. They have their own workers, so that a slow or hung one delays no read of the flash.
-	fetches, others := limiter.NewAdmission[cluster.AllocationID](config), limiter.NewAdmission[cluster.AllocationID](config)
+	})
 	return func(class node.TaskClass, task func()) {
 		if pool := pools[class.Priority]; pool != nil {
 			pool.Submit(func() { gate.run(task) })
 			return
-		}
-		foreground := others
-		if class.Kind == wire.KindFetchFragments {
-			foreground = fetches
 		}
 		ticket := &limiter.Ticket{Flow: wire.GetMessage(class.Kind).Name, Cost: 1, Deadline: class.Deadline}
 		ticket.Resume = func(isAdmitted bool) {

@@ -100,11 +100,7 @@ func (s *server) eraseGroup(ctx context.Context, id cluster.GroupID, verdict *ap
 		if err := checker.checkReplica(ctx, allocation, header); err != nil {
 			return err
 		}
-		eraseReplica := s.node.EraseReplica
-		if verdict.IsDeleted && slices.Contains(verdict.DeletedAllocations, allocation) {
-			eraseReplica = s.node.PurgeReplica
-		}
-		for !eraseReplica(allocation, header.Slot) {
+		for !s.node.EraseReplica(allocation, header.Slot) {
 			if !wait.Sleep(ctx, erasureRetryDelay) {
 				return ctx.Err()
 			}

@@ -32,8 +32,6 @@ func (s *server) WriteMetrics(w monitoring.Writer) {
 		w.WriteGauge("node_lagging_allocations", "Allocations in which this node knows that it is behind.", float64(backlog.LaggingCount))
 		w.WriteGauge("node_joining_allocations", "Allocations on which this node may not vote yet.", float64(backlog.JoiningCount))
 		w.WriteGauge("node_missing_fragments", "Fragments that this node must rebuild.", float64(backlog.MissingFragmentCount))
-		w.WriteGauge("node_missing_bytes", "Estimated size of the fragments that this node can rebuild.", float64(backlog.MissingBytes))
-		w.WriteCounter("node_rebuilt_bytes_total", "Size of the rebuilt fragments.", uint64(s.node.GetRepairer().Progress.CountBytes()))
 		w.WriteGauge("node_repair_items_per_second", "Recent rate of finished catch-ups, admissions and fragments.", backlog.ItemRate)
 		w.WriteGauge("node_repair_throttle_ratio", "Share of one core that repair may use, or 0 without a limit.", backlog.Share)
 		w.WriteGauge("node_unrebuildable_files", "Files with fewer than 6 intact fragments, up to 100.",

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"syscall"
 
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -57,28 +56,13 @@ func (s *server) register(ctx context.Context) (err error) {
 	}
 }
 
-func (s *server) makeJoinConfig() api.JoinConfig {
+func (s *server) loadCredentials(ctx context.Context) (err error) {
 	config := &s.config
-	return api.JoinConfig{
+	s.credentials, err = api.LoadOrJoin(ctx, api.JoinConfig{
 		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleNode, Name: config.Name,
 		JoinToken: security.Secret(config.JoinToken), ListStoreOwnerIDs: s.directory.listOwnerIDs, Logger: config.Logger,
-	}
-}
-
-func (s *server) loadCredentials(ctx context.Context) (err error) {
-	s.credentials, err = api.LoadOrJoin(ctx, s.makeJoinConfig())
+	})
 	return err
-}
-
-// reportStartFailure lets the status name cause, and returns it. A directory that is locked belongs to a node that runs.
-func (s *server) reportStartFailure(ctx context.Context, cause error) error {
-	if errors.Is(cause, syscall.EWOULDBLOCK) || errors.Is(cause, api.ErrIncompatible) {
-		return cause
-	}
-	if err := api.ReportStartFailure(ctx, s.makeJoinConfig(), cause); err != nil {
-		s.config.Logger.Debug("cannot report the failed start to the controllers", "error", err)
-	}
-	return cause
 }
 
 // hasUnusedOwnStore reports whether the active store was registered under the node's name, and has never had a replica.

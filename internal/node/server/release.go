@@ -38,15 +38,12 @@ func (c *releaseChecker) close() { c.members.Close() }
 
 // checkReplica is checkRelease for each slot of which a stored replica has fragments.
 func (c *releaseChecker) checkReplica(ctx context.Context, allocation cluster.AllocationID, header *replica.Header) error {
-	if header.State.Deleted || (header.GetDecided().Version == 0 && len(header.TailWithoutFragments) == 0) {
+	if header.State.Deleted || (header.State.Head.Version == 0 && len(header.TailWithoutFragments) == 0) {
 		return nil
 	}
 	store := c.server.disk.store
 	for slot := range (replica.LoadEarlierSlots(store, allocation) | 1<<header.Slot).All() {
 		release := rebuild.Release{Allocation: allocation, Slot: slot, Committed: inventory.Summarize(header).Committed, Store: store}
-		if header.HasGap() {
-			release.Committed = header.GetDecided()
-		}
 		release.HasTail = len(header.TailWithoutFragments) > 0
 		if err := c.checkRelease(ctx, release); err != nil {
 			return err

@@ -25,8 +25,6 @@ func (s *server) addRepairReport(report *api.NodeReport) {
 			UnverifiedGroups: backlog.UnverifiedGroupCount,
 		},
 		ItemsPerSecond: backlog.ItemRate,
-		MissingBytes:   backlog.MissingBytes,
-		BytesPerSecond: backlog.ByteRate,
 		ThrottleShare:  backlog.Share,
 	}
 	report.Findings = append(report.Findings, s.listStallFindings()...)

@@ -53,7 +53,6 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 			report.UnknownGroups = *cmp.Or(s.unknownGroups.Load(), new([]cluster.GroupID))
 			report.Findings = append(report.Findings, s.describeUnknownGroups(report.UnknownGroups)...)
 			report.Findings = append(report.Findings, s.listDiskFindings(filesErr)...)
-			report.Findings = append(report.Findings, s.config.AuditLog.ListFindings()...)
 			report.TimerDelay = s.timerDelays.getMedian(time.Now())
 		} else {
 			report.Groups = s.verifyTargets(request)

@@ -13,12 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/audit"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/metrics/latency"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/engine/feed"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/node/repair"
@@ -45,8 +43,7 @@ type server struct {
 	gate          callbackGate
 	diskQueue     node.DiskQueue
 	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
-	router  *router.Router
-	watches *feed.Hub
+	router *router.Router
 	// filesystemID is the result of readFilesystemID for the bulk directory, or else the data directory.
 	filesystemID string
 	// baselines maps the round of a recent report to its *repair.Baseline.
@@ -96,14 +93,14 @@ func (c *Config) fillDefaults(listener net.Listener) (err error) {
 
 func (s *server) run(ctx context.Context, listener net.Listener) (err error) {
 	if err := s.directory.acquireLock(); err != nil {
-		return s.reportStartFailure(ctx, err)
+		return err
 	}
 	defer func() { err = errors.Join(err, s.disk.close(), s.directory.releaseLock()) }()
 	if err := s.register(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
-		return s.reportStartFailure(ctx, err)
+		return err
 	}
 	defer s.control.Close()
 	return s.serve(ctx, listener)
@@ -131,13 +128,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	})
 	s.peers = pool
 	s.startNode(ctx, pool)
-	recorder := audit.NativeRecorder{
-		Log: s.config.AuditLog, IdentifyPeer: s.credentials.IdentifyPeer, GetKey: s.control.GetKey,
-		FindAllocationName: audit.CacheNames(s.catalog.findName),
-	}
-	rpcServer := rpc.NewServer(rpc.ServerConfig{
-		TLS: s.credentials.NewServerConfig(), Accept: recorder.WrapAcceptor(s.acceptConnection), Logger: s.config.Logger,
-	})
+	rpcServer := rpc.NewServer(rpc.ServerConfig{TLS: s.credentials.NewServerConfig(), Accept: s.acceptConnection, Logger: s.config.Logger})
 	s.config.Logger.Info("node is serving", "name", s.config.Name, "id", s.credentials.Self.ID, "address", s.config.AdvertiseAddress)
 
 	var workers sync.WaitGroup
@@ -152,7 +143,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.followCatalog(ctx) })
 	s.startSalvages(ctx)
 	s.control.FollowPeerRevocations(pool)
-	s.control.StartReporting(func(request *api.ReportRequest) api.NodeReport { return s.collectReportAfterCatalog(ctx, request) })
+	s.control.StartReporting(s.collectReport)
 	s.config.Monitor.SetSource(s)
 
 	var err error

@@ -10,6 +10,8 @@ import (
 	"github.com/picoleta/ostraka/internal/node/inventory"
 )
 
+const spaceReportInterval = time.Second
+
 // reportSpace runs apart from the heartbeats that carry its result, because a sample blocks while the filesystem hangs.
 func (s *server) reportSpace(ctx context.Context) {
 	for {
@@ -18,7 +20,7 @@ func (s *server) reportSpace(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(api.SpaceReportInterval):
+		case <-time.After(spaceReportInterval):
 		}
 	}
 }

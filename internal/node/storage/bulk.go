@@ -13,8 +13,6 @@ import (
 const (
 	bulkNameLayout   = "bulk-%016x"
 	markerNameLayout = bulkNameLayout + ".%d"
-	// From pairedSerial on, the bulk device proves that the main one has a marker too.
-	pairedSerial = 2
 )
 
 // ErrBulkAbsent means that the store's bulk device is not where Options.BulkDirectory says. It is not damage.
@@ -88,7 +86,6 @@ func (s *Store) findBulkDevice() error {
 
 func (s *Store) addBulkDevice(d *directory) {
 	s.bulk = &device{directory: d, quota: s.options.Capacity, incomingBytes: &s.main.logBytes}
-	s.bulk.queue.depths, s.bulk.queue.stallTimeout = hardDiskDepths, hardDiskStallTimeout
 	s.main.quota, s.devices = 0, append(s.devices, s.bulk)
 }
 
@@ -104,9 +101,9 @@ func (s *Store) prepareBulkDevice() (err error) {
 			return fmt.Errorf("%w: %w", ErrBulkAbsent, err)
 		}
 		err = errors.Join(s.bulk.createDirectory(s.bulk.getPath(segmentDirectoryName)), s.bulk.syncDirectory(s.options.BulkDirectory))
-	}
-	for err == nil && s.compactor.bulkSerial < pairedSerial {
-		err = s.advanceBulkSerial()
+		if err == nil {
+			err = s.advanceBulkSerial()
+		}
 	}
 	// A pack that the previous process has removed must not reappear, because its ID may now be used on the other device.
 	for _, d := range s.devices {
@@ -138,7 +135,7 @@ func ListDirectories(path string, options Options) []string {
 	return []string{options.getBulkDirectory(marker.salt).path, path}
 }
 
-// FindUnownedBulkDirectory returns a directory of the bulk device that belongs to none of the stores at paths, or "".
+// FindUnownedBulkDirectory returns a directory of the bulk device that has segments of none of the stores at paths, or "".
 func FindUnownedBulkDirectory(paths []string, options Options) (string, error) {
 	options = options.fillDefaults()
 	var owned []string
@@ -152,8 +149,7 @@ func FindUnownedBulkDirectory(paths []string, options Options) (string, error) {
 			continue
 		}
 		d := options.getBulkDirectory(salt)
-		segments, _ := d.fs.List(d.getPath(segmentDirectoryName))
-		if marker, _, _ := d.loadMarkers(); (len(segments) > 0 || marker.serial >= pairedSerial) && !slices.Contains(owned, d.path) {
+		if segments, _ := d.fs.List(d.getPath(segmentDirectoryName)); len(segments) > 0 && !slices.Contains(owned, d.path) {
 			return d.path, nil
 		}
 	}

@@ -62,13 +62,6 @@ func TestOnlyLargeFragmentsMoveToTheBulkDevice(t *testing.T) {
 	}
 	require.Equal(t, model, kvtest.LoadModel(t, store))
 	require.NoError(t, store.CheckFiles())
-	for key, value := range model {
-		if !kv.IsFragmentKey([]byte(key)) {
-			continue
-		}
-		kvtest.RequireSpans(t, store, []byte(key), []byte(value))
-		require.Equal(t, len(value) >= manualLimits.minBulkFragmentSize, store.IsOnBulkDevice(store.Get([]byte(key))))
-	}
 	require.NoError(t, store.ProbeBulkDevice())
 	require.NoError(t, store.options.FS.RemoveAll(store.bulk.path))
 	require.Error(t, store.CheckFiles())
@@ -248,33 +241,4 @@ func TestFullBulkDeviceRefusesOnlyFragmentsUntilDeletions(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return store.bulk.getAvailableBytes() > 2*store.bulk.getReserveSize() }, testTimeout, pollInterval)
 	require.Equal(t, model, kvtest.LoadModel(t, store))
-}
-
-func TestAbsentMainDeviceIsDetectedBeforeTheFirstMigration(t *testing.T) {
-	options := newBulkOptions(t, combineDevices(t, vfs.NewMem(), collectBulkImages(t)[0]), manualLimits)
-	path, err := FindUnownedBulkDirectory([]string{testPath}, options)
-	require.NoError(t, err)
-	require.NotEmpty(t, path)
-}
-
-func TestMigrationOfALongLogRefusesNoSave(t *testing.T) {
-	const capacity, size = 8 << 20, 16 << 10
-	var opened atomic.Pointer[Store]
-	var hasRefused atomic.Bool
-	options := newBulkOptions(t, interceptWrites(vfs.NewMem(), func(operation errorfs.Op) error {
-		store := opened.Load()
-		if store != nil && strings.HasPrefix(operation.Path, testBulkPath) && store.GetSpaceLevel() != kv.SpaceAvailable {
-			hasRefused.Store(true)
-		}
-		return nil
-	}), manualLimits)
-	options.Capacity, options.limits.minSegmentSize = capacity, capacity
-	store := openTestStore(t, options)
-	store.compactor.mutex.Lock()
-	addFragments(t, store, kvtest.Model{}, capacity*3/4/size, size)
-	require.NoError(t, store.Checkpoint())
-	opened.Store(store)
-	store.compactor.mutex.Unlock()
-	require.NoError(t, store.Compact())
-	require.False(t, hasRefused.Load())
 }

@@ -40,16 +40,10 @@ func (c entryCache) offerEntry(item entry, hash keyHash) {
 	}
 }
 
-// updateEntry must be called for each entry that a checkpoint changes, while its memtable still has it.
-// A cached key stays cached, because it is likely to be read again. updateEntry copies the value.
-func (c entryCache) updateEntry(item entry, hash keyHash) {
+// removeEntry must be called for each key that a checkpoint changes, while its memtable still has it.
+func (c entryCache) removeEntry(key []byte, hash keyHash) {
 	slot := c.getSlot(hash)
-	cached := slot.Load()
-	switch {
-	case cached == nil || !bytes.Equal(cached.key, item.key):
-	case len(item.key)+len(item.value) > maxCachedEntrySize:
+	if cached := slot.Load(); cached != nil && bytes.Equal(cached.key, key) {
 		slot.Store(nil)
-	default:
-		slot.Store(&cachedEntry{entry: entry{cached.key, bytes.Clone(item.value)}})
 	}
 }

@@ -25,7 +25,7 @@ type cachedView struct{ *Store }
 
 func (v cachedView) Get(key []byte) []byte { return v.getValue(key, readCachedOnly) }
 func (v cachedView) ReadFragment(key []byte) ([]byte, error) {
-	return v.readFragment(key, nil, readCachedOnly)
+	return v.readFragment(key, readCachedOnly)
 }
 func (v cachedView) NewSnapshot() kv.Snapshot { return v.newSnapshot(readCachedOnly) }
 

@@ -82,11 +82,6 @@ func (c *checkpointer) loadState(x *index, segments *segmentSet) error {
 func (s *Store) Checkpoint() error {
 	s.checkpointer.runMutex.Lock()
 	defer s.checkpointer.runMutex.Unlock()
-	return s.runCheckpoint()
-}
-
-// runCheckpoint requires checkpointer.runMutex.
-func (s *Store) runCheckpoint() error {
 	// A failed checkpoint leaves its memtable frozen.
 	if err := s.ingestFrozenMemtable(); err != nil {
 		return err
@@ -140,10 +135,7 @@ func (s *Store) ingestFrozenMemtable() error {
 		return s.index.ingestTable(func(add func(key, value []byte)) {
 			c.addStateEntries(changes, add)
 			for item := range frozen.scanEntries(nil, nil) {
-				// Each wide save writes and deletes an extra fragment. Tombstones for those would make Pebble rewrite the table.
-				if item.value != nil || s.filter.Load().mayContain(item.key, hashKey(item.key)) {
-					add(item.key, item.value)
-				}
+				add(item.key, item.value)
 			}
 		})
 	})
@@ -169,7 +161,7 @@ func (s *Store) publishKeys(frozen *memtable) {
 	filter, nextFilter := s.filter.Load(), s.checkpointer.nextFilter
 	for item := range frozen.scanEntries(nil, nil) {
 		hash := hashKey(item.key)
-		s.cache.updateEntry(item, hash)
+		s.cache.removeEntry(item.key, hash)
 		if item.value != nil {
 			filter.addKey(item.key, hash)
 			nextFilter.addKey(item.key, hash)

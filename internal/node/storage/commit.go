@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/picoleta/ostraka/internal/base/resource"
 	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
@@ -78,11 +77,10 @@ func (l *commitLog) commitPending() {
 	if l.mustRotate(segmentSize) {
 		l.mutex.Unlock()
 		// The sample of the free space may be older than the write that filled the filesystem.
-		err := l.writer.prepareNextSegment()
-		l.mutex.Lock()
-		if resource.IsExhausted(err) {
-			segmentSize, l.isRotationRequested = fullFilesystemSegmentSize, false
+		if isDiskFull(l.writer.prepareNextSegment()) {
+			segmentSize = fullFilesystemSegmentSize
 		}
+		l.mutex.Lock()
 	}
 	next := l.pending.getEnd()
 	if l.mustRotate(segmentSize) {

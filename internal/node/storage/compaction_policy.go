@@ -15,10 +15,6 @@ const (
 	maxVictimCount = 32
 	// aheadPolicy keeps 1/freeSpaceDivisor of the capacity available, for bursts.
 	freeSpaceDivisor = 32
-	// Below fullSpeedReserveCount reserves of available space, no policy pauses.
-	fullSpeedReserveCount = 4
-	// optionalPauseFactor limits a store that is read, and needs no space, to 5% of a core.
-	optionalPauseFactor = 19
 )
 
 // compactionPolicy says which segments are worth rewriting, and how fast.
@@ -30,10 +26,10 @@ type compactionPolicy struct {
 	includesActive bool
 }
 
-// A log segment of 4 KiB files is over two thirds metadata and extra fragments, which are dead after the
+// A log segment of small files is about half metadata, which is dead after the
 // checkpoint. A busy store leaves it alone, because its fragments may yet be deleted.
 var (
-	busyPolicy     = compactionPolicy{maxLiveFraction: 0.2, pauseFactor: 3}
+	busyPolicy     = compactionPolicy{maxLiveFraction: 0.35, pauseFactor: 3}
 	quietPolicy    = compactionPolicy{maxLiveFraction: 0.8, pauseFactor: 1, includesActive: true}
 	aheadPolicy    = compactionPolicy{maxLiveFraction: 0.9, pauseFactor: 1}
 	manualPolicy   = compactionPolicy{maxLiveFraction: 0.9, includesActive: true}
@@ -57,32 +53,17 @@ func (s *Store) pauseAfterWork(workStart time.Time, getPolicy policySource) erro
 // choosePolicy starts as late as it can, because the space that it keeps available makes each victim denser.
 func (s *Store) choosePolicy(d *device) compactionPolicy {
 	s.sampleFreeSpaceIfDue()
-	policy, available := busyPolicy, d.getAvailableBytes()
-	switch {
+	switch available := d.getAvailableBytes(); {
 	case d.getSpaceLevel() != kv.SpaceAvailable:
 		return fullPolicy
 	case available < d.getWorkspaceSize()+3*d.getReserveSize()/2:
 		return lowSpacePolicy
 	case available < d.getCapacity()/freeSpaceDivisor:
-		policy = aheadPolicy
+		return aheadPolicy
 	case s.isQuiet.Load():
-		policy = quietPolicy
+		return quietPolicy
 	}
-	if available < fullSpeedReserveCount*d.getReserveSize() {
-		policy.pauseFactor = 0
-	} else if policy == quietPolicy && available > d.getCapacity()/2 && s.hasRecentReads() {
-		policy.pauseFactor = optionalPauseFactor
-	}
-	return policy
-}
-
-func (s *Store) hasRecentReads() bool {
-	now := time.Since(processStart)
-	if s.hasNewReads.Swap(false) {
-		s.readTime.Store(int64(now))
-	}
-	readTime := time.Duration(s.readTime.Load())
-	return readTime != 0 && now-readTime < time.Second
+	return busyPolicy
 }
 
 // segmentUsage is a segment with its live bytes at the last checkpoint.

@@ -36,7 +36,6 @@ type device struct {
 	// incomingBytes bounds what earlier writes will yet add: the tables of the memtables, or on the bulk device the main one's log.
 	incomingBytes *atomic.Int64
 	forecast      forecast
-	queue         deviceQueue
 }
 
 // getSpaceLevel is not low while compaction can free enough, because that level refuses saves and shortens the retention.

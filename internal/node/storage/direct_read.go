@@ -30,13 +30,9 @@ func (s *Store) readDirectOrEvict(key []byte, source location) (fragment []byte,
 		return nil, false
 	}
 	defer file.Close()
-	lease := stored.device.queue.acquireLease(priorityScrub)
-	defer lease.release()
-	if err = readDirect(file, fragment, source.address.getOffset()); errors.Is(err, errors.ErrUnsupported) {
-		_, err = file.ReadAt(fragment, source.address.getOffset())
-	}
+	err = readDirect(file, fragment, source.address.getOffset())
 	isIntact = err == nil && s.options.VerifyFragment(key, fragment)
-	if !isIntact {
+	if !isIntact && !errors.Is(err, errors.ErrUnsupported) {
 		evictCachedPages(file)
 	}
 	return fragment, isIntact

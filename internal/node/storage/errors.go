@@ -59,7 +59,7 @@ func isDeviceError(err error) bool {
 // isEnvironmentError reports whether a read failed on something other than the data or the device, such as permissions or descriptors.
 func isEnvironmentError(err error) bool {
 	errno, isErrno := errors.AsType[syscall.Errno](err)
-	return (isErrno && errno != syscall.ENOENT && !isDeviceError(err)) || errors.Is(err, ErrBulkStalled)
+	return isErrno && errno != syscall.ENOENT && !isDeviceError(err)
 }
 
 func isDiskFull(err error) bool {

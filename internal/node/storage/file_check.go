@@ -13,15 +13,11 @@ const probeFileName = "PROBE"
 // CheckFiles returns an error if a segment file is no longer in the store's directory, or the directory is inaccessible.
 // Reads and writes do not notice that, because their descriptors stay valid until the process ends.
 // It also repeats each open that has failed, so that the error lasts as long as its cause.
-// It returns ErrBulkStalled without using a device that hangs.
 func (s *Store) CheckFiles() error {
 	// A segment is listed only after its file exists, so the directory is read second.
 	segments := s.segments.listSegments()
 	isPresent := make(map[string]bool, len(segments))
 	for _, d := range s.devices {
-		if d.queue.isStalled() {
-			return ErrBulkStalled
-		}
 		names, err := d.fs.List(d.getPath(segmentDirectoryName))
 		if err != nil {
 			return err
@@ -59,11 +55,7 @@ func (s *segment) isRemoved() bool {
 func (s *Store) ProbeDevice() error { return s.main.probeDevice() }
 
 // ProbeBulkDevice is ProbeDevice for Options.BulkDirectory, which must be set.
-func (s *Store) ProbeBulkDevice() error {
-	lease := s.bulk.queue.acquireLease(priorityScrub)
-	defer lease.release()
-	return s.bulk.probeDevice()
-}
+func (s *Store) ProbeBulkDevice() error { return s.bulk.probeDevice() }
 
 func (d *device) probeDevice() error {
 	file, err := d.fs.OpenReadWrite(d.getPath(probeFileName), vfs.WriteCategoryUnspecified)

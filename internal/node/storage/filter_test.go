@@ -57,26 +57,3 @@ func TestRebuiltFilterHasKeysOfConcurrentCheckpoints(t *testing.T) {
 		}
 	}
 }
-
-func TestCheckpointWritesTombstonesOnlyForKeysOfIndex(t *testing.T) {
-	const keyCount = 1000
-	options := newTestOptions(vfs.NewMem(), manualLimits)
-	options.DisablesIndexJobs = true
-	store := openTestStore(t, options)
-	indexedKey := makeFragmentKey(keyCount)
-	store.Write([]kv.Mutation{{Key: indexedKey, Value: []byte("fragment")}})
-	require.NoError(t, store.Checkpoint())
-	for index := range keyCount {
-		store.Write([]kv.Mutation{{Key: makeFragmentKey(index), Value: []byte("fragment")}})
-		store.Write([]kv.Mutation{{Key: makeFragmentKey(index)}})
-	}
-	store.Write([]kv.Mutation{{Key: indexedKey}})
-	require.NoError(t, store.Checkpoint())
-
-	for key := range kv.ScanRange(store, fragmentLowerBound, fragmentUpperBound) {
-		require.Failf(t, "a deleted fragment remains", "key %x", key)
-	}
-	entryCount, err := store.index.countEntries()
-	require.NoError(t, err)
-	require.Less(t, entryCount, int64(keyCount/10))
-}

@@ -31,8 +31,6 @@ type frame struct {
 	data    []byte // header and payload
 	// bulkBytes is the total size of the appended values of at least bulkSize.
 	bulkBytes int
-	// largeBytes is the same for largeValueSize.
-	largeBytes int
 }
 
 // newFrame returns a frame without records that reuses the memory of buffer.
@@ -55,9 +53,6 @@ func (f *frame) appendRecord(key, value []byte) location {
 	f.data = binary.AppendUvarint(f.data, uint64(len(key)))
 	f.data = binary.AppendUvarint(f.data, uint64(len(value)))
 	f.data = append(append(f.data, key...), value...)
-	if len(value) >= largeValueSize {
-		f.largeBytes += len(value)
-	}
 	if len(value) >= bulkSize {
 		f.bulkBytes += len(value)
 	}

@@ -32,7 +32,7 @@ func TestFullStoreReclaimsSparseDeletions(t *testing.T) {
 	options.Capacity, options.limits.minSegmentSize = 16<<20, 256<<10
 	store, count := openTestStore(t, options), 0
 	for ; store.GetSpaceLevel() < kv.SpaceReserved; count++ {
-		if store.GetUsage().Available < options.Capacity/5 {
+		if store.GetUsage().Available < options.Capacity/7 {
 			require.Zero(t, store.choosePolicy(store.main).pauseFactor, "compaction must run at full speed before saves are refused")
 		}
 		kvtest.WaitForSync(store, store.Write([]kv.Mutation{{Key: makeFragmentKey(count), Value: make([]byte, 8<<10)}}))

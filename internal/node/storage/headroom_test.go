@@ -25,7 +25,6 @@ func TestLogKeepsItsSegmentUntilTheNextOneHasHeadroom(t *testing.T) {
 
 	isFull.Store(true)
 	writeFragments(store, model, 1, fragmentSize)
-	require.NoError(t, store.log.rotatePast(firstLogSegment), "a rotation that the compactor requests")
 	isFull.Store(false)
 	require.Equal(t, firstLogSegment, store.segments.findLastID(firstLogSegment))
 

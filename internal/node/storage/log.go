@@ -209,19 +209,18 @@ func (l *commitLog) waitForSync(position address) error {
 	return nil
 }
 
-// rotatePast waits until the log has left the given segment, or has found no space for the headroom of the next one.
+// rotatePast waits until the log has left the given segment.
 func (l *commitLog) rotatePast(id segmentID) error {
 	l.mutex.Lock()
 	if l.pending.address.getSegment() == id {
 		l.isRotationRequested = true
 		l.startBlockingCommit()
 	}
-	for l.pending.address.getSegment() == id && l.isRotationRequested && !l.isStopped {
+	for l.pending.address.getSegment() == id && !l.isStopped {
 		l.progressMade.Wait()
 	}
-	next := l.pending.address
 	l.mutex.Unlock()
-	return l.waitForSync(next)
+	return l.waitForSync(id.getNext().getStart())
 }
 
 // readUnsynced fills buffer from start and returns true if those bytes are not yet synced.

@@ -1,11 +1,8 @@
 package storage
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 )
 
 // A migration is a round that moves fragments from the main device to the bulk one. journal/two-devices.md has the reasons.
@@ -37,8 +34,7 @@ func (s *Store) planMigration(closed []segmentUsage) (planned round, movableByte
 	case spareBytes > 0:
 		planned.minBulkSize = s.options.limits.minBulkFragmentSize
 	}
-	// Until the round ends, the bulk device is charged for both a log segment and its copy.
-	budget, remainingSize := s.getMigrationBudget(), min(s.main.getMaxRoundSize(), s.bulk.getMaxRoundSize())
+	budget, remainingSize := s.getMigrationBudget(), s.main.getMaxRoundSize()
 	movableBytes = min(movableBytes, budget)
 	for index, usage := range candidates {
 		budget, remainingSize = budget-usage.liveBytes, remainingSize-usage.size.Load()
@@ -48,43 +44,4 @@ func (s *Store) planMigration(closed []segmentUsage) (planned round, movableByte
 		planned.victims = append(planned.victims, usage.segment)
 	}
 	return planned, movableBytes
-}
-
-// deferredMove is a large fragment that a migration has found live. checksum is that of the bytes in its verified frame.
-type deferredMove struct {
-	move
-	checksum uint64
-}
-
-// copyDeferredMoves writes in key order, which is that of downloads, rebuilds and scrubs. The log has concurrent uploads interleaved.
-// A fragment whose second read fails stays, and keeps its segment.
-func (r *relocation) copyDeferredMoves() error {
-	deferredMoves, pack := r.deferredMoves, r.packs[len(r.packs)-1]
-	r.deferredMoves = nil
-	slices.SortFunc(deferredMoves, func(a, b deferredMove) int { return bytes.Compare(a.key, b.key) })
-	var remainingBytes int64
-	for _, next := range deferredMoves {
-		remainingBytes += int64(next.source.length)
-	}
-	var fragment []byte
-	for _, next := range deferredMoves {
-		fragment = slices.Grow(fragment[:0], int(next.source.length))[:next.source.length]
-		if r.readFragment(fragment, next.source) == nil && xxh3.Hash(fragment) == next.checksum {
-			pack.appendFragment(next.move, fragment)
-		}
-		var err error
-		// A short remainder does not get a pack of its own.
-		if remainingBytes -= int64(len(fragment)); remainingBytes >= r.store.getSegmentSize()/2 {
-			err = pack.finishIfFull()
-		}
-		if err == nil && len(pack.frame.data) >= maxPackFrameSize {
-			if err = pack.flushFrame(); r.store.isClosing() {
-				err = errClosed
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -52,15 +52,13 @@ type Options struct {
 type limits struct {
 	// minSegmentSize is the size of a small store's segments. They grow with the store.
 	minSegmentSize int64
-	// Fragments from minBulkFragmentSize move to the bulk device. Those of inline files, which spare requests read too, are smaller.
+	// Fragments from minBulkFragmentSize move to the bulk device.
 	minBulkFragmentSize int
 	// memtableSize and replaySize each trigger a checkpoint, and so bound memory and start-up time.
 	memtableSize      int64
 	replaySize        int64
 	cacheSlotCount    int
 	minFilterCapacity int64
-	// A write with minIngestedKeys, unless that is 0, bypasses the log.
-	minIngestedKeys int
 	// lazySyncDelay bounds how long a write stays unsynced if nothing waits for it.
 	lazySyncDelay time.Duration
 	// maintenanceInterval is the period of the timer that runs until the store is idle and checkpointed.
@@ -73,12 +71,11 @@ type limits struct {
 
 var defaultLimits = limits{
 	minSegmentSize:       4 << 20,
-	minBulkFragmentSize:  44 << 10,
+	minBulkFragmentSize:  17 << 10,
 	memtableSize:         32 << 20,
 	replaySize:           256 << 20,
 	cacheSlotCount:       1 << 18,
 	minFilterCapacity:    1 << 17,
-	minIngestedKeys:      16 << 10,
 	lazySyncDelay:        100 * time.Millisecond,
 	maintenanceInterval:  5 * time.Second,
 	readRetryTimeout:     10 * time.Second,

@@ -128,12 +128,3 @@ func TestOlderSegmentIsCompactedBeforeASparserYoungOne(t *testing.T) {
 	old.size.Store(100 << 10)
 	require.Same(t, old, store.chooseVictims(store.main, []segmentUsage{{young, 50 << 10}, {old, 80 << 10}}, lowSpacePolicy)[0])
 }
-
-func TestMostlyEmptyStoreCompactsSlowlyWhileItIsRead(t *testing.T) {
-	store, model := openTestStore(t, newTestOptions(vfs.NewMem(), manualLimits)), kvtest.Model{}
-	writeFragments(store, model, 1, 700)
-	store.isQuiet.Store(true)
-	require.Equal(t, quietPolicy, store.choosePolicy(store.main))
-	require.Equal(t, model, kvtest.LoadModel(t, store))
-	require.Equal(t, optionalPauseFactor, store.choosePolicy(store.main).pauseFactor)
-}

@@ -11,7 +11,6 @@ type packWriter struct {
 	// source has the victims.
 	device, source *device
 	writer         *segmentWriter
-	priority       ioPriority
 	// pack is nil until its first fragment. Its file exists from the first flush.
 	pack  *segment
 	frame frame
@@ -49,7 +48,7 @@ func (p *packWriter) flushFrame() error {
 	}
 	p.source.forecast.recordProgress(int64(len(p.frame.data)), 0)
 	p.device.forecast.recordProgress(0, int64(len(p.frame.data)))
-	if err := p.commitFrame(); err != nil {
+	if err := p.writer.commitFrame(&p.frame); err != nil {
 		err = fmt.Errorf("write a pack at %v: %w", p.frame.address, err)
 		if isDeviceError(err) {
 			p.store.fail(err)
@@ -60,12 +59,6 @@ func (p *packWriter) flushFrame() error {
 		p.installMoves()
 	}
 	return nil
-}
-
-func (p *packWriter) commitFrame() error {
-	p.writer.lease = new(p.device.queue.acquireLease(p.priority))
-	defer p.writer.lease.release()
-	return p.writer.commitFrame(&p.frame)
 }
 
 // finishPack installs the moves to the bulk device, whose serial proves only the presence of whole packs.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
@@ -65,14 +66,9 @@ func (s *Store) loadEntry(reader pebble.Reader, key []byte, mode readMode) entry
 }
 
 // ReadFragment implements kv.Store.
-func (s *Store) ReadFragment(key []byte) ([]byte, error) {
-	return s.readFragment(key, nil, readBlocking)
-}
+func (s *Store) ReadFragment(key []byte) ([]byte, error) { return s.readFragment(key, readBlocking) }
 
-func (s *Store) readFragment(key []byte, spans kv.Spans, mode readMode) ([]byte, error) {
-	if !s.hasNewReads.Load() {
-		s.hasNewReads.Store(true)
-	}
+func (s *Store) readFragment(key []byte, mode readMode) ([]byte, error) {
 	var failedSource location
 	var err error
 	for {
@@ -85,9 +81,22 @@ func (s *Store) readFragment(key []byte, spans kv.Spans, mode readMode) ([]byte,
 		if source == failedSource {
 			return nil, classifyFragmentError(fmt.Errorf("read the fragment at %v: %w", source.address, err))
 		}
-		var fragment []byte
-		if fragment, err = s.readSpans(source, spans, mode); err == nil || errors.Is(err, kv.ErrSpanExceedsFragment) {
-			return fragment, err
+		fragment := bufferpool.Acquire(int(source.length))
+		if s.log.readUnsynced(fragment, source.address) {
+			return fragment, nil
+		}
+		if mode == readCachedOnly {
+			switch s.segments.readCachedAt(fragment, source.address) {
+			case cacheHit:
+				return fragment, nil
+			case cacheMissed:
+				bufferpool.Release(fragment)
+				panic(kv.ErrUncached)
+			case cacheUnknown:
+			}
+		}
+		if _, err = s.segments.readAt(fragment, source.address); err == nil {
+			return fragment, nil
 		}
 		failedSource = source
 	}

@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/zeebo/xxh3"
 )
 
 const (
 	// packFrameSize is what a relocation scans between syncs and pauses.
 	packFrameSize = 1 << 20
-	// maxPackFrameSize replaces it on a hard disk, and without pauses, when the latency of the syncs would limit the rate of saves.
+	// maxPackFrameSize replaces it without pauses, when the latency of the syncs would limit the rate of saves.
 	maxPackFrameSize = 8 << 20
 	// installBatchSize is the number of locations that change in one acquisition of the write lock.
 	installBatchSize = 32
@@ -38,19 +37,13 @@ type relocation struct {
 	// copiedBytes counts the fragments since the last countScannedBytes. They enter the forecast when their copies take space.
 	copiedBytes int
 	workStart   time.Time
-	priority    ioPriority
-	// deferredMoves wait for copyDeferredMoves.
-	deferredMoves []deferredMove
 }
 
 func (s *Store) relocateSegments(planned round, getPolicy policySource) error {
-	r := &relocation{round: planned, store: s, getPolicy: getPolicy, workStart: time.Now(), priority: priorityCompaction}
-	if getPolicy(r.victims[0].device).pauseFactor == 0 {
-		r.priority = priorityRepair // Saves will soon wait for the space.
-	}
+	r := &relocation{round: planned, store: s, getPolicy: getPolicy, workStart: time.Now()}
 	for _, d := range s.devices {
 		writer := segmentWriter{segments: s.segments, salt: s.salt}
-		r.packs = append(r.packs, &packWriter{store: s, device: d, source: r.victims[0].device, writer: &writer, priority: r.priority})
+		r.packs = append(r.packs, &packWriter{store: s, device: d, source: r.victims[0].device, writer: &writer})
 	}
 	err := r.copyVictims()
 	for _, pack := range r.packs {
@@ -73,12 +66,12 @@ func (r *relocation) copyVictims() error {
 			return err
 		}
 	}
-	return r.copyDeferredMoves()
+	return nil
 }
 
 // copySegment finds the live fragments of victim through its own records.
 func (r *relocation) copySegment(victim *segment) error {
-	reader := r.store.segments.newFrameReader(victim, 0, r.store.salt, r.priority)
+	reader := r.store.segments.newFrameReader(victim, 0, r.store.salt)
 	for {
 		err := reader.readFrame()
 		if err == nil {
@@ -101,9 +94,6 @@ func (r *relocation) copySegment(victim *segment) error {
 // and keeps its segment until it is replaced or deleted.
 func (r *relocation) copyThroughIndex(victim *segment) error {
 	// The scan must not find the fragments that have a copy already.
-	if err := r.copyDeferredMoves(); err != nil {
-		return err
-	}
 	for _, pack := range r.packs {
 		if err := pack.finishPack(); err != nil {
 			return err
@@ -114,7 +104,7 @@ func (r *relocation) copyThroughIndex(victim *segment) error {
 		if source := parseLocation(encoded); source.address.getSegment() == victim.id {
 			fragment := make([]byte, source.length)
 			scannedBytes += len(fragment)
-			if r.readFragment(fragment, source) == nil && r.store.options.VerifyFragment(key, fragment) {
+			if _, err := r.store.segments.readAt(fragment, source.address); err == nil && r.store.options.VerifyFragment(key, fragment) {
 				r.copyIfLive(key, fragment, source)
 			}
 		}
@@ -125,25 +115,17 @@ func (r *relocation) copyThroughIndex(victim *segment) error {
 	return nil
 }
 
-func (r *relocation) readFragment(buffer []byte, source location) error {
-	_, err := queuedReader{r.store.segments, r.priority}.ReadAt(buffer, int64(source.address))
-	return err
-}
-
 func (r *relocation) copyIfLive(key, value []byte, source location) {
 	if len(value) == 0 || !kv.IsFragmentKey(key) {
 		return
 	}
 	if generation, isCurrent := r.store.isCurrentLocation(key, source); isCurrent {
-		r.copiedBytes += int(source.countLiveBytes(key))
-		switch live := (move{key: bytes.Clone(key), source: source, generation: generation}); {
-		case len(value) < r.minBulkSize:
-			r.packs[0].appendFragment(live, value)
-		case r.victims[0].device == r.store.main && len(value) >= r.store.options.limits.minBulkFragmentSize:
-			r.deferredMoves = append(r.deferredMoves, deferredMove{live, xxh3.Hash(value)})
-		default:
-			r.packs[1].appendFragment(live, value)
+		pack := r.packs[0]
+		if len(value) >= r.minBulkSize {
+			pack = r.packs[1]
 		}
+		r.copiedBytes += int(source.countLiveBytes(key))
+		pack.appendFragment(move{key: bytes.Clone(key), source: source, generation: generation}, value)
 	}
 }
 
@@ -152,8 +134,7 @@ func (r *relocation) countScannedBytes(count int) error {
 	r.scannedBytes += count
 	r.victims[0].device.forecast.recordProgress(int64(count-r.copiedBytes), 0)
 	r.copiedBytes = 0
-	isHardDisk := r.victims[0].device != r.store.main
-	if r.scannedBytes < packFrameSize || (r.scannedBytes < maxPackFrameSize && (isHardDisk || r.store.getPauseFactor(r.getPolicy) == 0)) {
+	if r.scannedBytes < packFrameSize || (r.scannedBytes < maxPackFrameSize && r.store.getPauseFactor(r.getPolicy) == 0) {
 		return nil
 	}
 	if err := r.flushFrames(); err != nil {
@@ -175,10 +156,8 @@ func (r *relocation) flushFrames() error {
 
 // isCurrentLocation bypasses the cache, which a scan would flush.
 func (s *Store) isCurrentLocation(key []byte, source location) (generation uint64, isCurrent bool) {
-	hash := hashKey(key)
 	s.mutex.RLock()
-	encoded, found := s.memtables.findValue(key, hash)
-	found = found || !s.filter.Load().mayContain(key, hash)
+	encoded, found := s.memtables.findValue(key, hashKey(key))
 	generation = s.generation
 	s.mutex.RUnlock()
 	if !found {

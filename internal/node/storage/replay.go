@@ -41,7 +41,7 @@ func (s *Store) replaySegment(start address) (logTail, error) {
 	if tail.segment == nil || tail.segment.size.Load() < start.getOffset() {
 		return tail, newLostStateError("the log is missing at %v", start)
 	}
-	reader := s.segments.newFrameReader(tail.segment, start.getOffset(), s.salt, priorityForeground)
+	reader := s.segments.newFrameReader(tail.segment, start.getOffset(), s.salt)
 	for {
 		err := reader.readFrame()
 		if err != nil && !errors.Is(err, errInvalidFrame) {
@@ -51,7 +51,7 @@ func (s *Store) replaySegment(start address) (logTail, error) {
 			tail.stopReason = err
 			return tail, nil
 		}
-		if err := s.replayFrame(&reader.frame); err != nil {
+		if err := reader.frame.visitRecords(s.applyRecord); err != nil {
 			return tail, newLostStateError("%w", err)
 		}
 		tail.lastFrame, tail.end = tail.end, reader.next

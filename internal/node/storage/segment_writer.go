@@ -14,8 +14,6 @@ const (
 	minZeroFillSize = 16 << 10
 	maxZeroFillSize = 512 << 10
 	directAlignment = 4 << 10
-	// From largeValueSize, the zeros under a value are more than the metadata that they save.
-	largeValueSize = 16 << 10
 	// An inline write that waits holds a processor, and with it any garbage collection.
 	// So after one that took maxInlineDuration, writes block normally for inlineBackoff.
 	maxInlineDuration = 10 * time.Millisecond
@@ -32,13 +30,11 @@ type segmentWriter struct {
 	salt     uint64
 	// stall, if set, makes writes wait for an exhausted resource instead of failing.
 	stall *stall
-	// lease is that of a pack's frame, and nil for the log.
-	lease *deviceLease
 	// These fields belong to the log's writer, and headroom.go describes them.
 	headroom, allocatedEnd int64
 	isStarted              atomic.Bool
 	isNextPrepared         bool
-	// smallFrameBytes counts the bytes since the last bulk frame. A large value subtracts an eighth of its size instead.
+	// smallFrameBytes counts the bytes since the last bulk frame.
 	smallFrameBytes int64
 	sealBuffer      [frameHeaderSize]byte
 	// inlineResumeTime, since processStart, is the end of inlineBackoff.
@@ -113,26 +109,11 @@ func (w *segmentWriter) writeBulk(data []byte, offset int64) error {
 	return w.writeAt(data[start:], offset+start)
 }
 
-// writePreemptibly bypasses the page cache, so that the sync has little left to write.
-func (w *segmentWriter) writePreemptibly(data []byte, offset int64) error {
-	for len(data) > 0 {
-		length := min(int64(len(data)), preemptionSize-offset%directAlignment)
-		if err := w.writeBulk(data[:length], offset); err != nil {
-			return err
-		}
-		data, offset = data[length:], offset+length
-		w.lease.yield()
-	}
-	return nil
-}
-
 // commitFrame writes f, syncs it and seals it. The seal is not synced.
 func (w *segmentWriter) commitFrame(f *frame) error {
 	f.writeHeader(w.salt)
 	write := w.writeAt
-	if w.lease != nil && w.segment.device != w.segments.main {
-		write = w.writePreemptibly
-	} else if f.bulkBytes > len(f.data)/2 {
+	if f.bulkBytes > len(f.data)/2 {
 		write = w.writeBulk
 	}
 	if err := write(f.data, f.address.getOffset()); err != nil {
@@ -153,7 +134,7 @@ func (w *segmentWriter) canWriteInline(f *frame, sizeLimit int64) bool {
 // submitFrame writes f and starts its sync, after which w belongs to receiver. If it returns false, commitFrame must follow.
 func (w *segmentWriter) submitFrame(f *frame, syncs *syncQueue, receiver int) bool {
 	f.writeHeader(w.salt)
-	w.smallFrameBytes = w.countSmallBytesWith(f)
+	w.smallFrameBytes += int64(len(f.data))
 	return w.writeInline(f.data, f.address.getOffset()) && syncs.submitSync(w.file.Fd(), receiver)
 }
 
@@ -176,7 +157,7 @@ func (w *segmentWriter) zeroFillAfter(f *frame, sizeLimit int64) error {
 		return nil
 	}
 	length := w.getZeroFillLength(f, sizeLimit)
-	w.smallFrameBytes = w.countSmallBytesWith(f)
+	w.smallFrameBytes += int64(len(f.data))
 	if length == 0 {
 		return nil
 	}
@@ -185,13 +166,9 @@ func (w *segmentWriter) zeroFillAfter(f *frame, sizeLimit int64) error {
 
 func (w *segmentWriter) getZeroFillLength(f *frame, sizeLimit int64) int64 {
 	end := f.getEnd().getOffset()
-	length := min(w.countSmallBytesWith(f), sizeLimit-end)
+	length := min(w.smallFrameBytes+int64(len(f.data)), maxZeroFillSize, sizeLimit-end)
 	if end+frameHeaderSize <= w.segment.size.Load() || length < minZeroFillSize {
 		return 0
 	}
 	return length
-}
-
-func (w *segmentWriter) countSmallBytesWith(f *frame) int64 {
-	return min(max(w.smallFrameBytes+int64(len(f.data)-f.largeBytes-f.largeBytes/8), 0), maxZeroFillSize)
 }

@@ -240,15 +240,16 @@ func (s *segmentSet) openSegment(target *segment) error {
 	return err
 }
 
+// ReadAt implements io.ReaderAt over addresses.
+func (s *segmentSet) ReadAt(buffer []byte, start int64) (int, error) {
+	return s.readAt(buffer, address(start))
+}
+
 // newFrameReader reads the frames of source from the given file offset.
-func (s *segmentSet) newFrameReader(source *segment, offset int64, salt uint64, priority ioPriority) *frameReader {
+func (s *segmentSet) newFrameReader(source *segment, offset int64, salt uint64) *frameReader {
 	start, size := source.id.getStart()+address(offset), source.size.Load()
-	input := io.NewSectionReader(queuedReader{s, priority}, int64(start), size-offset)
-	bufferSize := int64(scanBufferSize)
-	if source.device != s.main {
-		bufferSize = maxPackFrameSize
-	}
-	return &frameReader{input: bufio.NewReaderSize(input, int(min(input.Size(), bufferSize))), size: size, salt: salt, next: start}
+	input := io.NewSectionReader(s, int64(start), size-offset)
+	return &frameReader{input: bufio.NewReaderSize(input, int(min(input.Size(), scanBufferSize))), size: size, salt: salt, next: start}
 }
 
 func (s *segmentSet) closeFiles() (err error) {

@@ -28,12 +28,7 @@ func TestIdleStoreReclaimsMetadataRecords(t *testing.T) {
 }
 
 func TestBulkDataIsWrittenOnce(t *testing.T) {
-	requireSingleWrites(t, 256<<10)
-	requireSingleWrites(t, largeValueSize)
-}
-
-func requireSingleWrites(t *testing.T, size int) {
-	const count = 20
+	const count, size = 20, 256 << 10
 	var writeCount atomic.Int64
 	limits := manualLimits
 	limits.minSegmentSize = 1 << 20

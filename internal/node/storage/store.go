@@ -54,10 +54,7 @@ type Store struct {
 	checkpointer checkpointer
 	compactor    compactor
 	// isQuiet is true if the last maintenance interval had almost no writes.
-	isQuiet atomic.Bool
-	// hasNewReads is set by each read of a fragment. readTime, since processStart, is when the compactor last found it set.
-	hasNewReads      atomic.Bool
-	readTime         atomic.Int64
+	isQuiet          atomic.Bool
 	maintenanceTimer *time.Timer
 	closing          chan struct{}
 	background       sync.WaitGroup
@@ -94,7 +91,7 @@ func lockStore(path string, options Options) (*Store, error) {
 		cache:     make(entryCache, options.limits.cacheSlotCount),
 		closing:   make(chan struct{}),
 	}
-	s.main = &device{directory: d, quota: options.Capacity, incomingBytes: &s.space.memtableBytes, queue: deviceQueue{depths: flashDepths}}
+	s.main = &device{directory: d, quota: options.Capacity, incomingBytes: &s.space.memtableBytes}
 	s.devices = []*device{s.main}
 	s.memtableFrozen.L, s.logStall.store, s.indexStall.store = &s.mutex, s, s
 	return s, nil
@@ -201,11 +198,6 @@ func (s *Store) fail(err error) {
 // Write implements kv.Store. It blocks while the log or the checkpoint is too far
 // behind. Without mutations, it stores nothing and returns the position of the last write.
 func (s *Store) Write(mutations []kv.Mutation) kv.Position {
-	if s.isLargeWrite(mutations) {
-		if position, err := s.ingestWrite(mutations); err == nil {
-			return position
-		}
-	}
 	size := 0
 	for _, mutation := range mutations {
 		size += len(mutation.Key) + len(mutation.Value)

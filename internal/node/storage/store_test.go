@@ -184,18 +184,3 @@ func TestBlockedCallbackDoesNotStallWriters(t *testing.T) {
 		require.Less(t, int(end-start), maxPendingBulkBytes+2*len(mutations[0].Value))
 	}
 }
-
-func TestCheckpointKeepsCachedKeyWithItsNewValue(t *testing.T) {
-	store := openTestStore(t, newTestOptions(vfs.NewMem(), manualLimits))
-	key := makeFileKey(0)
-	store.Write([]kv.Mutation{{Key: key, Value: []byte("first")}})
-	require.NoError(t, store.Checkpoint())
-	require.Equal(t, []byte("first"), store.Get(key))
-	for _, expected := range [][]byte{[]byte("second"), nil, []byte("third"), make([]byte, maxCachedEntrySize)} {
-		store.Write([]kv.Mutation{{Key: key, Value: expected}})
-		require.NoError(t, store.Checkpoint())
-		_, isCached := store.cache.findValue(key, hashKey(key))
-		require.Equal(t, len(expected) < maxCachedEntrySize, isCached, "value %q", expected)
-		require.Equal(t, expected, store.Get(key))
-	}
-}

@@ -58,23 +58,15 @@ func (e *baseEvidence) hasDecidedBy(instant time.Duration) bool {
 }
 
 func (e *baseEvidence) findBase(startedAt time.Duration) Base {
-	var decidedVersion uint64
+	if !e.hasDecidedBy(startedAt) && len(e.reports) >= cluster.DataCount {
+		return e.reports.findBase(startedAt, e.recovered)
+	}
 	if e.hasDecidedBy(startedAt) {
-		decided, isExact := e.decisions.FindEntry(startedAt)
-		if !isExact {
-			return Base{IsUncertain: true}
-		}
-		// An earlier ballot may have acknowledged the kept batches that this one had not decided yet.
-		if decidedVersion = decided.Committed; decidedVersion >= e.recovered.lastVersion {
+		if decided, isExact := e.decisions.FindEntry(startedAt); isExact {
 			return Base{Version: decided.Committed, isSettled: true}
 		}
 	}
-	base := Base{IsUncertain: true}
-	if len(e.reports) >= cluster.DataCount {
-		base = e.reports.findBase(startedAt, e.recovered)
-	}
-	base.Version = max(base.Version, decidedVersion)
-	return base
+	return Base{IsUncertain: true}
 }
 
 // resolveBase gives s its base version in the active term t, once. It returns false if s needs the reports of a later Prepare.
@@ -137,8 +129,7 @@ func (c *Coordinator) probeIfStalled() {
 	if t == nil || !t.isActive() || oldest == nil || oldest.isRecovery {
 		return
 	}
-	dueAt := max(oldest.submittedAt, c.progressAt, t.lastProbeAt) + stallProbeInterval
-	if c.waitUntil(dueAt) && (c.env.ExtraRequests.TrySpendRequests(c.getIdleMembers().Count()) || c.waitUntil(dueAt+maxBudgetDelay)) {
+	if c.waitUntil(max(oldest.submittedAt, c.progressAt, t.lastProbeAt) + stallProbeInterval) {
 		t.lastProbeAt = c.now
 		c.wakeAt = min(c.wakeAt, c.now+stallProbeInterval)
 		c.sendProbes(t, c.getIdleMembers(), &wire.Read{Allocation: c.allocation, Query: probeQuery})

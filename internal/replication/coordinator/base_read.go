@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -14,29 +13,18 @@ import (
 const maxBaseReads = 4
 
 // ReadWithBase is Read that also sets ReadResult.Base, for a write that began at the elapsed time startedAt.
-// A write needs it if it may outlast the members' logs. deadline is ReadOptions.Deadline.
-func (c *Coordinator) ReadWithBase(query history.Query, startedAt, deadline time.Duration, done func(*ReadResult, error)) {
-	c.ReadBaseInSteps(ReadOptions{Query: query, Deadline: deadline}, startedAt, func(*history.Answer) {}, done)
+// A write needs it if it may outlast the members' logs.
+func (c *Coordinator) ReadWithBase(query history.Query, startedAt time.Duration, done func(*ReadResult, error)) {
+	c.readBase(ReadOptions{Query: query, writeStartedAt: &startedAt}, 1, done)
 }
 
-// ReadBaseInSteps is ReadWithBase that also passes the answer of each of its reads to observe.
-func (c *Coordinator) ReadBaseInSteps(
-	options ReadOptions, startedAt time.Duration, observe func(*history.Answer), done func(*ReadResult, error),
-) {
-	options.writeStartedAt = &startedAt
-	c.readBase(options, 1, observe, done)
-}
-
-func (c *Coordinator) readBase(options ReadOptions, readCount int, observe func(*history.Answer), done func(*ReadResult, error)) {
+func (c *Coordinator) readBase(options ReadOptions, readCount int, done func(*ReadResult, error)) {
 	c.Read(options, func(result *ReadResult, err error) {
-		if err == nil {
-			observe(&result.Answer)
-		}
 		// A write may have been decided during a delay. Only the members that lacked it at first can show that.
 		isDelayed := readCount == 1 && c.env.Clock.GetElapsed()-*options.writeStartedAt > maxReportDelay
 		if err == nil && readCount < maxBaseReads && (result.Base.IsUncertain || (isDelayed && !result.Base.isSettled)) {
 			options.asksAllMembers = true
-			c.readBase(options, readCount+1, observe, done)
+			c.readBase(options, readCount+1, done)
 			return
 		}
 		done(result, err)
@@ -63,13 +51,6 @@ func (r *quorumRead) shouldAwaitBaseReports() bool {
 type versionRefresh struct {
 	mutex   sync.Mutex
 	waiters []func(error)
-	// observedAt is the elapsed time at which the known version was last reported.
-	observedAt atomic.Int64
-}
-
-// HasObservedVersionSince reports whether a read or write after the elapsed time instant has shown GetKnownVersion.
-func (c *Coordinator) HasObservedVersionSince(instant time.Duration) bool {
-	return c.GetKnownVersion() > 0 && c.refresh.observedAt.Load() > int64(instant)
 }
 
 // RefreshKnownVersion calls done once, after a read has brought GetKnownVersion up to date or has failed.

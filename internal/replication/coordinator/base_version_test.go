@@ -2,11 +2,9 @@ package coordinator
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -22,18 +20,6 @@ func TestWriteConflictsWithAKeptBatchThatWasNotAcknowledged(t *testing.T) {
 	firstWrite.requireApplied()
 	secondWrite.requireStatus(history.StatusConflict)
 	s.requireContent(allMembers, "x", "first")
-}
-
-// A recovery's first Accept decides its covered prefix, and a later certificate the rest.
-func TestBaseIncludesAcknowledgedBatchesThatARecoveryHasYetToDecide(t *testing.T) {
-	tail := []history.Hash{{3}, {4}, {5}}
-	evidence := baseEvidence{recovered: knownHistory{decidedVersion: 2, lastVersion: 5, hashes: tail}}
-	entries := []wire.TimelineEntry{{Time: -time.Second, Acknowledgements: wire.Acknowledgements{Accepted: 5, Certified: 3, Committed: 2}}}
-	for slot := range cluster.Slot(cluster.WriteQuorum) {
-		evidence.reports.addReport(baseReport{slot: slot, log: &wire.ReplyLog{Entries: entries, Committed: 2, Tail: tail}})
-	}
-	evidence.recordDecision(time.Millisecond, 3)
-	require.Equal(t, Base{Version: 5}, evidence.findBase(2*time.Millisecond))
 }
 
 func TestOldDiskCausesNoConflict(t *testing.T) {

@@ -170,7 +170,6 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	for _, s := range writes {
 		s.deliveries = append(s.deliveries, entry.delivery)
 	}
-	entry.acceptChecks = c.addAcceptChecks(t, writes)
 	entry.submissions, t.undone = slices.Concat(writes, recoveries), nil
 	c.extendCertifiable(t)
 	return true
@@ -192,7 +191,7 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 	packing := batchPacking{term: t}
 	var deferred []*Submission
 	for _, s := range c.queue {
-		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsLocalData() && !s.MayBeApplied()
+		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsData() && !s.MayBeApplied()
 		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) || !t.resolveBase(s) ||
 			len(writes) == history.MaxBatchOperations || (len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes) {
 			break
@@ -230,9 +229,6 @@ func (c *Coordinator) extendCertifiable(t *term) {
 			return
 		}
 		t.certifiable, entry.certifiableAt = entry.batch.Version, c.now
-		if len(entry.batch.InlineBlobs) > 0 {
-			c.roundEndedAt = c.now
-		}
 	}
 }
 
@@ -261,7 +257,7 @@ func (c *Coordinator) decideBatches(t *term) {
 	t.evidence.recordDecision(c.now, t.decided.Version)
 	t.recordDecisionTime(c.now - last.createdAt)
 	c.ObserveVersion(t.decided.Version)
-	c.progressAt, c.roundEndedAt = max(c.progressAt, last.createdAt), c.now
+	c.progressAt = max(c.progressAt, last.createdAt)
 	c.contentionLevel = max(0, c.contentionLevel-1)
 	var repeated []*Submission
 	for _, entry := range undecided {

@@ -82,8 +82,6 @@ type Coordinator struct {
 	// progressAt is the last time at which a quorum was known to be reachable. It dates
 	// from requests, not replies, which the network may deliver long after the quorum is lost.
 	progressAt time.Duration
-	// roundEndedAt is when a write quorum last finished a round. The contact with one counts as progress up to that time.
-	roundEndedAt time.Duration
 
 	timer wire.Timer
 	// timerAt is when timer fires. wakeAt is the earliest time that the running advance has asked for.
@@ -106,12 +104,7 @@ func NewCoordinator(env *wire.Environment, allocation cluster.AllocationID, opti
 func (c *Coordinator) GetKnownVersion() uint64 { return c.knownVersion.Load() }
 
 // ObserveVersion records that version is decided.
-func (c *Coordinator) ObserveVersion(version uint64) {
-	if version >= max(c.GetKnownVersion(), 1) {
-		cluster.RaiseAtomic(&c.knownVersion, version)
-		c.refresh.observedAt.Store(int64(c.env.Clock.GetElapsed()))
-	}
-}
+func (c *Coordinator) ObserveVersion(version uint64) { cluster.RaiseAtomic(&c.knownVersion, version) }
 
 // GetPendingBytes returns the size of the submissions that have not ended.
 func (c *Coordinator) GetPendingBytes() int {
@@ -129,7 +122,6 @@ func (c *Coordinator) IsIdle() bool {
 
 // Submit starts a write, and calls done once with its decided result or an error.
 func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
-	done = awaitConfirmation(s, done)
 	s.byteCount = s.Operation.GetEncodedSize()
 	for _, payload := range s.Payloads {
 		s.byteCount += len(payload)
@@ -141,7 +133,6 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 		c.endTerm()
 	}
 	s.Holder = wire.Home{}
-	c.env.ExtraRequests.EarnRequest()
 	c.shortestTimeout = min(c.shortestTimeout, s.getTimeout())
 	c.pendingCount++
 	c.pendingBytes += s.byteCount
@@ -294,13 +285,7 @@ func (c *Coordinator) expireSubmissions() {
 	if c.term != nil {
 		c.progressAt = max(c.progressAt, c.term.findProgress(c.env.Transport, c.now))
 	}
-	c.progressAt = max(c.progressAt, min(c.roundEndedAt, FindQuorumContact(c.env, c.allocation.Group)))
-	getExpiry := func(s *Submission) time.Duration {
-		if c.progressAt <= s.submittedAt {
-			return s.submittedAt + s.getTimeout()
-		}
-		return c.progressAt + stallTimeout
-	}
+	getExpiry := func(s *Submission) time.Duration { return max(s.submittedAt, c.progressAt) + s.getTimeout() }
 	earliestExpiry := never
 	c.shortestTimeout = stallTimeout
 	for s := range c.listPending {
@@ -356,7 +341,6 @@ func (c *Coordinator) endTerm() {
 // yieldTerm ends a term that a higher ballot has fenced, and backs off at random.
 // The first loss has no backoff, because the other coordinator has usually finished.
 func (c *Coordinator) yieldTerm() {
-	lost := c.term
 	c.endTerm()
 	if c.contentionLevel > 0 {
 		window := min(max(c.prepareLatency, time.Millisecond)<<c.contentionLevel, maxBackoff)
@@ -369,10 +353,6 @@ func (c *Coordinator) yieldTerm() {
 	c.contentionLevel = min(c.contentionLevel+1, maxContentionLevel)
 	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
 		s.preemptionCount++
-		if lost.isActive() && s.firstTerm <= lost.number {
-			// The displacement has succeeded once. Two homes that kept displacing each other would decide nothing.
-			s.Displaced = wire.Home{}
-		}
 		if s.preemptionCount != s.PreemptionLimit {
 			return false
 		}

@@ -33,8 +33,7 @@ func TestRecoveryCompletesAtSixAndRollsBackBelow(t *testing.T) {
 			s := newScenario(t)
 			s.startWrite(allMembers[:holderCount], "x", "X")
 			partial := s.getMember(0).loadTail(t)[0]
-			// Three witnesses without the batch prove that the fast path has not decided it.
-			s.crashMembers(firstSeven)
+			s.crashMembers(allMembers)
 			s.completeWrite(allMembers)
 
 			requireConverged(s)

@@ -154,33 +154,12 @@ func TestFastPathBatchProtectsItsUncertifiedParent(t *testing.T) {
 	s.requireContent(firstSeven, "x", "X")
 }
 
-func TestTenMembersRollBackBelowSixHoldersUnlessOldDisksCanExplainIt(t *testing.T) {
-	for _, test := range []struct{ holders, restarted, expected string }{
-		{"01234", "0123456", ""}, {"01234", "567", "X"}, {"012", "3456", ""}, {"012", allMembers, "X"}, {"01", allMembers, ""},
-	} {
-		s := newScenario(t)
-		s.startWrite(test.holders, "x", "X")
-		s.crashMembers(test.restarted)
-		s.completeWrite(allMembers)
-		s.requireContent(allMembers, "x", test.expected)
-	}
-}
-
-func TestFastPathWriteSurvivesWhileThreeHoldersRemain(t *testing.T) {
-	for _, oldDisks := range []string{"012", "0123", "01234"} {
-		s := newScenario(t)
-		_, write := s.startWrite(firstEight, "x", "X")
-		write.requireApplied()
-		s.revertMembers(oldDisks)
-		client := s.newClient()
-		client.options.WaitForAllMembers = false
-		later := client.put("y", "Y")
-		client.deliver(wire.KindPrepare, "0123589")
-		client.advanceClock(longVoteWait / 2)
-		client.run(allMembers)
-		later.requireApplied()
-		s.requireContent(allMembers, "x", "X")
-	}
+func TestTenRestartedMembersRollBackBelowSixHolders(t *testing.T) {
+	s := newScenario(t)
+	s.startWrite("01234", "x", "X")
+	s.crashMembers(allMembers)
+	s.completeWrite(allMembers)
+	s.requireContent(allMembers, "x", "")
 }
 
 func TestRestartOfMembersCostsOneBallotAndIsNoPreemption(t *testing.T) {
@@ -223,13 +202,4 @@ func TestSupersededProcessesAcknowledgeNoUnreadableWrite(t *testing.T) {
 	second := outdated.put("x", "refused")
 	outdated.run(firstSeven)
 	require.ErrorIs(t, second.err, wire.ErrUnavailable)
-}
-
-func TestSixVotesWaitForAThirdHolderBesideTwoOldDisks(t *testing.T) {
-	s := newScenario(t)
-	_, write := s.startWrite(firstEight, "x", "X")
-	write.requireApplied()
-	s.revertMembers("01")
-	s.replaceMembers("7")
-	s.requireUndecidable("0123789")
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// briefVoteWait is how long a writer waits for votes that could save a batch from rollback.
 	briefVoteWait = 10 * time.Millisecond
-	// longVoteWait is the wait of Options.WaitForAllMembers, and that before a rollback which the witnesses do not prove right.
+	// longVoteWait is the wait of Options.WaitForAllMembers.
 	longVoteWait = time.Second
 	// minWriteTime remains for the batch after a quorum has formed just before the timeout.
 	minWriteTime = 250 * time.Millisecond
@@ -32,7 +32,7 @@ type preparation struct {
 	truncatedVotes []*vote
 	// withheld members are responsive, and get no Prepare while too many others are not.
 	withheld cluster.SlotSet
-	// held members named a home in their last reply. holder has the highest rank of those named.
+	// held members named holder, or another home, in their last reply.
 	held               cluster.SlotSet
 	holder             wire.Home
 	startedAt, retryAt time.Duration
@@ -44,16 +44,9 @@ type preparation struct {
 	// plan and planError are the verdict on the present votes.
 	plan      *recoveryPlan
 	planError error
-	// isEarly marks the term of PrepareEarly.
-	isEarly bool
 }
 
 func (p *preparation) getAnswered() cluster.SlotSet { return p.voting | p.joining }
-
-// mustYield is also true if a quorum would promise, but a contender of higher rank is about to take those promises.
-func (p *preparation) mustYield(self wire.Home) bool {
-	return p.held.Count() > toleratedCount || (p.held != 0 && p.holder.Outranks(self))
-}
 
 // selectVotes includes the truncated members only if the others can never be K. Each waits for the decision of its tail.
 func (p *preparation) selectVotes() (votes []*vote, joiningCount int) {
@@ -65,32 +58,9 @@ func (p *preparation) selectVotes() (votes []*vote, joiningCount int) {
 
 // startTerm picks a ballot if a submission waits and the map is current.
 func (c *Coordinator) startTerm() bool {
-	return len(c.queue) > 0 && c.waitUntil(c.backoffUntil) && c.chooseBallot()
-}
-
-// PrepareEarly takes the ballot for a write whose content is still being staged, unless it has one that will last. It makes one attempt.
-func (c *Coordinator) PrepareEarly() {
-	c.beginEvent()
-	defer c.endEvent()
-	if c.pendingCount > 0 || c.now < c.backoffUntil {
-		return
+	if len(c.queue) == 0 || !c.waitUntil(c.backoffUntil) {
+		return false
 	}
-	if t := c.term; t != nil && t.isActive() && len(t.chain) == 0 {
-		if limit := c.options.MaxIdleTime; (limit != 0 && c.now-c.progressAt > limit/2) || c.isTermOutdated(new(Submission)) {
-			c.endTerm()
-		}
-	}
-	if c.term == nil && c.chooseBallot() {
-		c.term.prepare.isEarly = true
-	}
-}
-
-// awaitsWrite leaves any tentative batch to the Prepare of a submission, whose caller waits for the recovery.
-func (p *preparation) awaitsWrite(now time.Duration) bool {
-	return p.isEarly && now-p.startedAt < refusalDelay && (p.plan == nil || len(p.plan.kept)+len(p.plan.undone) == 0)
-}
-
-func (c *Coordinator) chooseBallot() bool {
 	group := c.env.Directory.GetGroup(c.allocation.Group)
 	if group == nil || group.Epoch < c.getRequiredEpoch() {
 		c.env.Directory.RequestRefresh()
@@ -116,16 +86,15 @@ func (c *Coordinator) advancePrepare(t *term) {
 	c.refuseWithoutQuorum(t)
 	hasEnoughReplies := (t.fenced | p.held | p.getAnswered()).Count() >= cluster.WriteQuorum
 	switch {
-	case len(c.queue) == 0 && !p.awaitsWrite(c.now):
+	case len(c.queue) == 0:
 		c.endTerm()
-	case hasEnoughReplies && p.mustYield(c.options.Home):
+	case hasEnoughReplies && p.held.Count() > toleratedCount:
 		c.yieldToHolder(p.holder)
 	case hasEnoughReplies && t.fenced != 0:
 		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
 		c.yieldTerm()
 	case p.plan != nil && !c.shouldAwaitVotes(t) && !c.shouldAwaitReports(t):
 		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, c.getPrepareProgress(p)
-		c.roundEndedAt = c.now
 		c.activateTerm(t)
 	case hasEnoughReplies && c.isBlockedByHeldMinority(t):
 		// Only a new ballot asks all members again, and shows whether the holder has taken back those that promised.
@@ -164,7 +133,7 @@ func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
 func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	if getGroupHealth(c.env.Transport, t.group).getUnresponsive().Count() > toleratedCount {
 		c.failQueued(func(s *Submission) error {
-			if s.isMovable(c.now) {
+			if s.FailsWithoutQuorum {
 				return errCutOff
 			}
 			return nil
@@ -175,7 +144,7 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	if t.prepare.quorumAt == never && c.waitUntil(t.prepare.startedAt+refusalDelay) {
 		progressAt := t.findProgress(c.env.Transport, c.now)
 		c.failQueued(func(s *Submission) error {
-			if s.isMovable(c.now) && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
+			if s.FailsWithoutQuorum && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
 				return t.describeStall()
 			}
 			return nil
@@ -211,7 +180,7 @@ func selectHealthy(transport wire.Transport, group *cluster.Group, slots cluster
 // shouldAwaitVotes reports whether to delay a possible verdict for a better one.
 func (c *Coordinator) shouldAwaitVotes(t *term) bool {
 	p := t.prepare
-	if c.options.WaitForAllMembers || p.plan.assumesFewOldDisks {
+	if c.options.WaitForAllMembers {
 		return p.pending != 0 && !c.waitUntil(p.quorumAt+longVoteWait)
 	}
 	// Further replies may show that a kept batch was not acknowledged, which makes it a conflict for the waiting writes.
@@ -290,9 +259,7 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 		}
 	case wire.StatusHeld:
 		p.held.Add(slot)
-		if reply.Holder.Outranks(p.holder) {
-			p.holder = reply.Holder
-		}
+		p.holder = reply.Holder
 		return
 	default:
 		c.observeRefusal(t, slot, reply.Status, reply.Promised)
@@ -321,7 +288,7 @@ func (c *Coordinator) activateTerm(t *term) {
 		t.undone = slices.DeleteFunc(t.undone, func(id cluster.UniqueID) bool { return slices.Contains(kept.batch.Undone, id) })
 	}
 	t.evidence.recovered = plan.describeHistory()
-	if len(c.queue) > 0 && t.hasPipelineCapacity() && !c.appendBatch(t, getGroupHealth(c.env.Transport, t.group)) {
+	if t.hasPipelineCapacity() && !c.appendBatch(t, getGroupHealth(c.env.Transport, t.group)) {
 		c.endTerm()
 	}
 }

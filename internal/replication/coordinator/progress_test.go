@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -26,8 +25,7 @@ func TestTimeoutCountsFromProgressOfQuorum(t *testing.T) {
 		"read": {"012345", func(c *testClient) *bool { return &c.get("x").isDone }},
 		"stripe": {"012345", func(c *testClient) *bool {
 			isDone := new(bool)
-			request := StripeRequest{Allocation: testAllocation, Class: wire.ClassBulk, Range: erasure.NewWholeRange(cluster.UniqueID{}, 0, 1)}
-			FetchStripe(c.env, request, func(error) { *isDone = true })
+			FetchStripe(c.env, StripeRequest{Allocation: testAllocation, Class: wire.ClassBulk}, func(*erasure.Fragments, error) { *isDone = true })
 			return isDone
 		}},
 	}

@@ -18,8 +18,6 @@ const (
 	// spareCount further members are asked from the start if the transport advises it, so that the slowest two set no latency.
 	spareCount       = 2
 	maxHedgeInterval = 100 * time.Millisecond
-	// maxBudgetDelay is the longest that an empty wire.ExtraRequestBudget postpones a request.
-	maxBudgetDelay = 200 * time.Millisecond
 )
 
 // ReadOptions describes a linearizable read.
@@ -28,15 +26,9 @@ type ReadOptions struct {
 	// WithData also returns the content of a file that is one inline blob, unless that blob is CachedBlob.
 	WithData   bool
 	CachedBlob cluster.UniqueID
-	// WithStripe extends WithData to any other content that lies in one stripe. It sets ReadResult.Stripe.
-	WithStripe bool
-	// FirstSlot begins the order in which healthy members are asked.
-	FirstSlot cluster.Slot
 	// WithCurrentVersion makes Answer.Version include every acknowledged write. Otherwise it includes only those that change the
 	// answer. The read then waits for the undecided writes to other paths too, but not for those that follow its first replies.
 	WithCurrentVersion bool
-	// Deadline is 0 unless a write follows. The read then fails at that elapsed time, as ExtendDeadline moves it.
-	Deadline time.Duration
 	// writeStartedAt is set by ReadWithBase. asksAllMembers also waits briefly for each responsive one.
 	writeStartedAt *time.Duration
 	asksAllMembers bool
@@ -47,25 +39,13 @@ type ReadResult struct {
 	Answer history.Answer
 	// Data is nil unless ReadOptions.WithData applied.
 	Data []byte
-	// Stripe, unless nil, is the only extent of the answer, with the fragments that have arrived. FetchStripe adds any others.
-	Stripe *erasure.Range
 	// Base is set by ReadWithBase. It is decided, and holds for the paths whose current state the query reads.
 	Base Base
 }
 
 // Read calls done once, within a few seconds.
 func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
-	now := c.env.Clock.GetElapsed()
-	if c.hasDeadlinePassed(&options, now) {
-		done(nil, errNoContact)
-		return
-	}
-	c.env.ExtraRequests.EarnRequest()
-	c.startRead(options, now, 0, done)
-}
-
-func (c *Coordinator) hasDeadlinePassed(options *ReadOptions, now time.Duration) bool {
-	return options.Deadline != 0 && now >= ExtendDeadline(c.env, c.allocation.Group, options.Deadline)
+	c.startRead(options, c.env.Clock.GetElapsed(), 0, done)
 }
 
 func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
@@ -81,11 +61,6 @@ func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, mi
 		c.env.Directory.RequestRefresh()
 	} else {
 		r.rule.leadership = c.getLeadership(r.group)
-		if options.WithStripe && options.Query.HasRange {
-			// The data slots have the pieces of a range.
-			health := getGroupHealth(c.env.Transport, r.group)
-			r.avoided, r.options.FirstSlot = health.slow|health.down, 0
-		}
 	}
 	r.mutex.Lock()
 	r.timer = c.env.Clock.AfterFunc(r.interval, r.handleTimer)
@@ -127,13 +102,11 @@ type quorumRead struct {
 	phase    readPhase
 	// asked members are not asked again until the phase changes or the timer fires. pending members owe a reply to this phase.
 	asked, pending cluster.SlotSet
-	// timerCount is the number of times that the timer has allowed a hedge in this phase.
+	// timerCount is the number of times that the timer has fired in this phase.
 	timerCount int
 	errors     SlotErrors
 	// answerers are the members that the quorum phase asked for an answer.
 	answerers cluster.SlotSet
-	// avoided is wire.Read.Avoided.
-	avoided cluster.SlotSet
 	// request is reused, because the transport encodes it during the call.
 	request   wire.Read
 	result    ReadResult
@@ -177,17 +150,11 @@ func (r *quorumRead) enterPhase(phase readPhase) {
 
 func (r *quorumRead) advance() {
 	switch {
-	case r.result.Stripe != nil:
-		r.gatherStripe()
 	case r.phase == phaseFragments:
 		r.gatherFragments()
 	case !r.rule.hasQuorum():
 		if r.errors.getDenied().Count() > cluster.MemberCount-cluster.DataCount {
 			r.failRead(wire.ErrPermission)
-			return
-		}
-		if r.errors.FindFailed(wire.GetReplyError(wire.StatusPurged, nil)) != 0 {
-			r.failRead(wire.ErrPurged)
 			return
 		}
 		r.askMembers(cluster.DataCount-r.rule.replied.Count(), r.rule.replied)
@@ -214,7 +181,7 @@ func (r *quorumRead) getAnswerCount() int {
 	return 1
 }
 
-// askMembers keeps count requests pending, plus the hedges. It prefers healthy members.
+// askMembers keeps count requests pending, plus the hedges. It prefers healthy members, then low slots, whose fragments need no decoding.
 func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
 	count += r.spareCount + hedgeCount*r.timerCount - r.pending.Count()
 	if count <= 0 {
@@ -222,7 +189,7 @@ func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
 	}
 	health := getGroupHealth(r.coordinator.env.Transport, r.group)
 	for _, preferred := range [...]cluster.SlotSet{cluster.AllSlots &^ (health.slow | health.down), health.slow, health.down} {
-		for slot := range scanSlotsFrom(r.options.FirstSlot, preferred&^(excluded|r.asked)) {
+		for slot := range (preferred &^ (excluded | r.asked)).All() {
 			r.askMember(slot)
 			count--
 			if count == 0 {
@@ -237,12 +204,9 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 	*request = wire.Read{
 		Allocation: r.coordinator.allocation,
 		Query:      r.options.Query,
-		ID:         uint32(r.startedAt),
 		// A listing is costly, so only one member and the spares compute it.
 		WithAnswer:         r.phase != phaseQuorum || r.answerers.Count() <= r.spareCount || r.options.Query.IsSinglePath(),
 		WithFragment:       r.options.WithData,
-		WithStripe:         r.options.WithStripe,
-		Avoided:            r.avoided,
 		CachedBlob:         r.options.CachedBlob,
 		WithCurrentVersion: r.options.WithCurrentVersion,
 		// Progress can extend a read beyond stallTimeout.
@@ -332,16 +296,7 @@ func (r *quorumRead) adoptAnswer(reply *wire.ReadReply) {
 	if r.options.writeStartedAt != nil {
 		r.result.Base = r.findBase(reply.AnswerVersion)
 	}
-	blob, inline := r.result.Answer.GetInlineBlob()
-	if !inline && r.options.WithStripe {
-		if r.result.Stripe = r.result.Answer.MakeStripeRange(); r.result.Stripe != nil {
-			// The answer may alias the payload.
-			r.phase, reply.Payload = phaseFragments, nil
-			r.gatherStripe()
-			return
-		}
-	}
-	if !inline || !r.options.WithData || blob.ID == r.options.CachedBlob {
+	if blob, inline := r.result.Answer.GetInlineBlob(); !inline || !r.options.WithData || blob.ID == r.options.CachedBlob {
 		r.conclusion = func() { r.done(&r.result, nil) }
 		return
 	}
@@ -375,14 +330,8 @@ func (r *quorumRead) gatherFragments() {
 	case present.Count() >= cluster.DataCount:
 		r.conclusion = func() { decode(&r.fragments, nil) }
 	case (present|r.pending).Count() < cluster.DataCount || r.timerCount > 0:
-		content := erasure.NewWholeRange(blob.ID, 0, blob.Size)
-		for slot := range present.All() {
-			content.AddFragment(slot, erasure.AllPieces, r.fragments[slot], nil)
-		}
-		request := StripeRequest{Allocation: r.coordinator.allocation, Range: content, Class: wire.ClassForeground}
-		r.conclusion = func() {
-			FetchFileStripe(r.coordinator.env, request.Allocation, request, func(err error) { decode(&content.Fragments, err) })
-		}
+		request := StripeRequest{Allocation: r.coordinator.allocation, Blob: blob.ID, Class: wire.ClassForeground, Present: r.fragments}
+		r.conclusion = func() { FetchStripe(r.coordinator.env, request, decode) }
 	}
 }
 
@@ -396,9 +345,7 @@ func (r *quorumRead) handleTimer() {
 		env := r.coordinator.env
 		elapsed := env.Clock.GetElapsed() - r.startedAt
 		r.expireRead(elapsed)
-		if r.mayHedge(elapsed) {
-			r.timerCount++
-		}
+		r.timerCount++
 		r.asked = r.pending
 		r.interval = min(2*r.interval, maxHedgeInterval)
 		r.timer.Reset(r.interval)
@@ -410,25 +357,13 @@ func (r *quorumRead) handleTimer() {
 	}
 }
 
-// mayHedge takes nothing from the budget to replace a member that is known to be slow, or if no member is left to ask.
-func (r *quorumRead) mayHedge(elapsed time.Duration) bool {
-	if elapsed >= maxBudgetDelay || r.hasStaleMap() || r.contacted == cluster.AllSlots {
-		return true
-	}
-	env := r.coordinator.env
-	slowCount := (r.pending &^ selectHealthy(env.Transport, r.group, r.pending)).Count()
-	return (slowCount > hedgeCount*r.timerCount && slowCount <= toleratedCount) || env.ExtraRequests.TrySpendRequests(hedgeCount)
-}
-
 func (r *quorumRead) expireRead(elapsed time.Duration) {
 	isQuorumUnreachable := !r.rule.hasQuorum() && r.errors.getUnreachable().Count() > cluster.MemberCount-cluster.DataCount
-	now := r.startedAt + elapsed
-	isExpired := r.coordinator.hasDeadlinePassed(&r.options, now) || (isQuorumUnreachable && elapsed >= refusalDelay) ||
-		(elapsed >= ContactDelay && now >= max(r.startedAt, r.findProgress())+stallTimeout)
 	switch {
-	case r.phase == phaseFragments, !isExpired:
+	case r.phase == phaseFragments, elapsed < refusalDelay, elapsed < stallTimeout && !isQuorumUnreachable:
 	case r.hasStaleMap():
 		r.failRead(makeStaleMapError(r.coordinator.allocation))
+	case !isQuorumUnreachable && r.startedAt+elapsed < r.findProgress()+stallTimeout:
 	case r.phase == phaseDecision:
 		r.failRead(fmt.Errorf("%w: a write at version %d is undecided, and deciding it needs %d nodes",
 			wire.ErrUnavailable, r.rule.getAwaitedVersion(), cluster.WriteQuorum))
@@ -437,15 +372,7 @@ func (r *quorumRead) expireRead(elapsed time.Duration) {
 	}
 }
 
-// findProgress returns the last progress of the phase. A decision needs a write quorum, so the replies of fewer members are none.
+// findProgress returns the last progress of the phase.
 func (r *quorumRead) findProgress() time.Duration {
-	if r.hasStaleMap() {
-		return 0
-	}
-	env := r.coordinator.env
-	progressAt := findTransferProgress(env.Transport, r.group, cluster.DataCount, r.rule.replied, r.lastSentAt)
-	if r.phase == phaseDecision {
-		return min(progressAt, FindQuorumContact(env, r.group.ID))
-	}
-	return progressAt
+	return findTransferProgress(r.coordinator.env.Transport, r.group, cluster.DataCount, r.rule.replied, r.lastSentAt)
 }

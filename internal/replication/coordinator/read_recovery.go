@@ -32,8 +32,8 @@ func (s *recoverySchedule) claimIfDue(env *wire.Environment, promised cluster.Ba
 	if s.isRunning || elapsed < s.dueAt {
 		return false
 	}
-	s.isRunning = elapsed >= s.dueAt+maxBudgetDelay || env.ExtraRequests.TrySpendRequests(2*cluster.MemberCount)
-	return s.isRunning
+	s.isRunning = true
+	return true
 }
 
 // recoverForRead ends at the first preemption, and does nothing while other submissions

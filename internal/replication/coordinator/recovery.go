@@ -134,8 +134,6 @@ type recoveryPlan struct {
 	// covered is the version of the covered prefix.
 	covered uint64
 	undone  []cluster.UniqueID
-	// assumesFewOldDisks means that only the bound on old disks rolls back a batch, which further votes could keep.
-	assumesFewOldDisks bool
 }
 
 type keptBatch struct {
@@ -159,7 +157,7 @@ func planRecovery(votes []*vote, joiningCount int) (*recoveryPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.listUndone(votes, joiningCount)
+	plan.listUndone(votes)
 	return plan, nil
 }
 
@@ -275,7 +273,7 @@ func mayHaveTakenFastPath(votes []*vote, joiningCount int, batch *history.Sealed
 	case !batch.IsWide:
 		return !absent.excludesNarrowFastPath(joiningCount)
 	}
-	return !absent.excludesFastPath(len(votes)-absent.memberCount, joiningCount)
+	return !absent.excludesFastPath(joiningCount)
 }
 
 func findAbsence(votes []*vote, batch *history.SealedBatch) (absent absence) {
@@ -315,7 +313,7 @@ func rebuildFragments(votes []*vote, batch *history.SealedBatch) []erasure.WideF
 }
 
 // listUndone fills the rollback record.
-func (p *recoveryPlan) listUndone(votes []*vote, joiningCount int) {
+func (p *recoveryPlan) listUndone(votes []*vote) {
 	for _, v := range votes {
 		for _, held := range v.tail {
 			if held.batch.Version <= p.base.Version {
@@ -325,8 +323,6 @@ func (p *recoveryPlan) listUndone(votes []*vote, joiningCount int) {
 			isKept := index < uint64(len(p.kept)) && p.kept[index].batch.Hash == held.batch.Hash
 			if !isKept && !slices.Contains(p.undone, held.batch.ID) {
 				p.undone = append(p.undone, held.batch.ID)
-				allowsFastPath := held.batch.IsWide && !held.batch.NeedsCertificate
-				p.assumesFewOldDisks = p.assumesFewOldDisks || (allowsFastPath && findAbsence(votes, held.batch).mayHaveWideHolders(joiningCount))
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -28,41 +27,15 @@ type historyRelay struct {
 
 // startRelayIfStuck follows a reply with StatusBehind.
 func (c *Coordinator) startRelayIfStuck(t *term, slot cluster.Slot) {
-	if t.lacksAcceptors() && !c.relayTargets.Has(slot) && c.now >= t.members[slot].relayAt {
-		c.startRelay(t, slot, t.getAcceptors(t.decided.Version+1), math.MaxUint64)
-	}
-}
-
-// watchGap follows an Accept above a gap. The write goes on, but the gap must close even if no further one follows.
-func (c *Coordinator) watchGap(t *term, slot cluster.Slot, committedVersion uint64) {
-	if c.relayTargets.Has(slot) {
+	m, acceptors := &t.members[slot], t.getAcceptors(t.decided.Version+1)
+	if !t.lacksAcceptors() || acceptors == 0 || c.relayTargets.Has(slot) || c.now < m.relayAt {
 		return
 	}
 	c.relayTargets.Add(slot)
-	c.env.Clock.AfterFunc(max(t.members[slot].relayAt-c.now, relayDelay), func() {
-		c.beginEvent()
-		defer c.endEvent()
-		c.relayTargets.Remove(slot)
-		c.startRelay(t, slot, t.getAcceptors(t.decided.Version), committedVersion)
-	})
-}
-
-// startRelay copies from one of acceptors, unless the member in slot has committed more than stuckVersion.
-func (c *Coordinator) startRelay(t *term, slot cluster.Slot, acceptors cluster.SlotSet, stuckVersion uint64) {
-	sources := slices.Collect((acceptors &^ t.gapMembers).All())
-	if len(sources) == 0 {
-		return
-	}
-	c.relayTargets.Add(slot)
+	sources := slices.Collect(acceptors.All())
 	relay := &historyRelay{Coordinator: c, relayTerm: t, source: sources[c.env.Random()%uint64(len(sources))], target: slot}
 	reply := new(wire.InspectReply)
-	relay.callMember(slot, &wire.Inspect{Allocation: c.allocation}, reply, &reply.Status, func() {
-		if reply.Committed.Version > stuckVersion {
-			relay.endRelay()
-		} else {
-			relay.copyPage(reply.Committed.Version)
-		}
-	})
+	relay.callMember(slot, &wire.Inspect{Allocation: c.allocation}, reply, &reply.Status, func() { relay.copyPage(reply.Committed.Version) })
 }
 
 // copyPage continues the relay above the target's committedVersion, until the target has the parent of the term's chain.

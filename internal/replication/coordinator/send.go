@@ -37,13 +37,13 @@ func (c *Coordinator) sendAccepts(t *term, health groupHealth) {
 			m.failed, m.sent, m.certificateSent = false, m.accepted, m.certified
 		}
 		if entries := t.getEntriesAbove(m.sent); len(entries) > 0 && m.callCount < maxCallsPerMember {
-			c.sendAccept(t, slot, entries, c.allowGap(t, slot, health))
+			c.sendAccept(t, slot, entries)
 			c.recordSend(t, slot)
 		}
 	}
 }
 
-func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEntry, allowsGap bool) {
+func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEntry) {
 	m := &t.members[slot]
 	request := &wire.Accept{
 		Allocation:    c.allocation,
@@ -53,7 +53,6 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		Certified:     t.certifiable,
 		FastPathLimit: t.fastPathLimit,
 		Recovery:      t.certifiable+1 < t.recoveryVersion,
-		AllowsGap:     allowsGap,
 		Batches:       make([]wire.BatchPayload, len(entries)),
 	}
 	for i, entry := range entries {
@@ -65,9 +64,8 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 	// The callback holds versions and counters, not entries, so a hung member does not retain fragments.
 	first, last, certified := t.head.Version+1-uint64(len(request.Batches)), t.head.Version, t.certifiable
 	lastDelivery := entries[len(entries)-1].delivery
-	sentAt, reply, checks := c.now, new(wire.AcceptReply), attachChecks(request, entries)
+	sentAt, reply := c.now, new(wire.AcceptReply)
 	c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
-		recordCheckReplies(checks, slot, reply, err)
 		c.beginEvent()
 		defer c.endEvent()
 		if err == nil {
@@ -117,22 +115,16 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 		c.runs.current[slot] = reply.RunID
 		return false
 	}
-	switch {
-	case err != nil:
-	case reply.Status == wire.StatusBehind:
-		m.recordCatchUp(reply.Committed, c.now)
-		c.startRelayIfStuck(t, slot)
-	case reply.HasGap:
-		c.watchGap(t, slot, reply.Committed)
-	case len(reply.Outcomes) > 0:
-		t.gapMembers.Remove(slot)
-	}
 	if t.errors[slot] == nil {
 		m.certified, m.retryDelay = max(m.certified, certified), 0
 		return true
 	}
 	if err == nil {
 		c.observeRefusal(t, slot, reply.Status, reply.Promised)
+	}
+	if err == nil && reply.Status == wire.StatusBehind {
+		m.recordCatchUp(reply.Committed, c.now)
+		c.startRelayIfStuck(t, slot)
 	}
 	if !m.failed {
 		m.retryDelay = min(max(2*m.retryDelay, minRetryDelay), maxRetryDelay)

@@ -58,8 +58,6 @@ type checkResult struct {
 type checkRound struct {
 	group     *cluster.Group
 	startedAt time.Duration
-	// settlesAt ends the wait for further replies. It is 0 before a write quorum has answered.
-	settlesAt time.Duration
 	// lastSentAt follows the start of the last call that repeated no failed one.
 	lastSentAt time.Duration
 	holders    []cluster.SlotSet
@@ -146,16 +144,7 @@ func (k *stripeCheck) hasAwaitedReplies(r *checkRound) bool {
 	if r.answered.Count() < cluster.WriteQuorum {
 		return false
 	}
-	now := k.env.Clock.GetElapsed()
-	if r.settlesAt == 0 {
-		delay := max(now-r.startedAt, 4*k.env.Transport.GetHedgeDelay())
-		if k.isStagingRepair || len(r.holders) > maxForegroundItems {
-			delay += bulkHedgeDelay
-		}
-		r.settlesAt = now + delay
-		k.timer.Reset(min(delay, checkRetryInterval))
-	}
-	if now >= r.settlesAt {
+	if k.env.Clock.GetElapsed()-r.startedAt >= 4*k.env.Transport.GetHedgeDelay()+bulkHedgeDelay {
 		return true
 	}
 	return selectHealthy(k.env.Transport, r.group, r.pending&^r.errors.FindFailed(nil)) == 0

@@ -64,9 +64,8 @@ func (k *stripeCheck) startRebuild(r *checkRound, item int) {
 	}
 	rebuild := &stripeRebuild{item: item, blob: ranges[0].Blob, stripe: ranges[0].First + offset, isCommitted: ranges[0].IsCommitted}
 	r.rebuilds = append(r.rebuilds, rebuild)
-	content := erasure.NewWholeRange(rebuild.blob.ID, rebuild.stripe, rebuild.blob.Size)
-	FetchStripe(k.env, StripeRequest{Allocation: k.request.Allocation, Range: content, Class: wire.ClassBulk}, func(err error) {
-		fragments := &content.Fragments
+	request := StripeRequest{Allocation: k.request.Allocation, Blob: rebuild.blob.ID, Stripe: rebuild.stripe, Class: wire.ClassBulk}
+	FetchStripe(k.env, request, func(fragments *erasure.Fragments, err error) {
 		if err == nil {
 			err = completeStripe(rebuild.blob, rebuild.stripe, fragments)
 		}

@@ -16,11 +16,8 @@ type Submission struct {
 	Operation history.Operation
 	// Payloads has the content of each inline blob, in order.
 	Payloads [][]byte
-	// ConfirmedEpoch is that in which a write quorum has just held the staged or shared content, or 0 if none was checked.
+	// ConfirmedEpoch is the result of ConfirmDurability for this submission, or 0 if the operation has no staged or shared content.
 	ConfirmedEpoch cluster.Epoch
-	// AcceptChecks selects content that has not been confirmed. IsConfirmed, an output, then says whether the members' replies have done that.
-	AcceptChecks wire.AcceptChecks
-	IsConfirmed  bool
 	// KnownVersionFixed says that Operation.KnownVersion is final. Otherwise the coordinator sets it, and then the flag.
 	KnownVersionFixed bool
 	// BaseVersionFixed says that Operation.BaseVersion comes from ReadWithBase, or is history.NoBaseVersion.
@@ -30,7 +27,7 @@ type Submission struct {
 	PreemptionLimit int
 	// HasShortBackoff keeps the backoff within a few round trips, for a coordinator that the others are expected to yield to.
 	HasShortBackoff bool
-	// Timeout, unless 0, shortens the time that the submission may wait for its first progress.
+	// Timeout, unless 0, shortens the time that the submission may wait without progress.
 	Timeout time.Duration
 	// Displaced is a home to which the submission does not yield.
 	Displaced wire.Home
@@ -55,8 +52,6 @@ type Submission struct {
 	baseTerm uint64
 	// deliveries has one element for each batch that the operation entered.
 	deliveries []*delivery
-	// acceptCheck belongs to the last of those batches.
-	acceptCheck *acceptCheck
 	// settledCopyCount replaces deliveries, which the coordinator still changes, when the submission ends.
 	settledCopyCount int
 }
@@ -126,11 +121,6 @@ func (c *Coordinator) failQueued(getCause func(*Submission) error) {
 		}
 		return cause != nil
 	})
-}
-
-// isMovable is false once progress has kept the write beyond its origin's deadline. No other coordinator would get it, so it waits here.
-func (s *Submission) isMovable(now time.Duration) bool {
-	return s.FailsWithoutQuorum && (s.Timeout <= 0 || now < s.submittedAt+s.Timeout)
 }
 
 func (s *Submission) getTimeout() time.Duration {

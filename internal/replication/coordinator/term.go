@@ -27,8 +27,6 @@ type term struct {
 	// fenced members need a new ballot: they have promised a higher one, or have restarted.
 	fenced, restarted cluster.SlotSet
 	lowSpace          cluster.SlotSet
-	// gapMembers may accept batches above a gap, until they have evaluated one.
-	gapMembers cluster.SlotSet
 	// isBacklogged is set if any reply to Prepare was.
 	isBacklogged bool
 	// awaitsRefusals stops the repetition of failed Accepts, because a pending one would keep a refused write's outcome unknown.
@@ -65,10 +63,9 @@ type term struct {
 type chainEntry struct {
 	keptBatch
 	// submissions has one element for each operation, then those of Recover. A withdrawn one is nil.
-	submissions  []*Submission
-	delivery     *delivery
-	acceptChecks []*acceptCheck
-	byteCount    int
+	submissions []*Submission
+	delivery    *delivery
+	byteCount   int
 	// outcomes has more than one element only if a member's state has diverged.
 	outcomes                 []countedOutcome
 	createdAt, certifiableAt time.Duration

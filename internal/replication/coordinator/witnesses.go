@@ -42,15 +42,9 @@ func (a absence) excludesDecision() bool {
 }
 
 // excludesFastPath reports whether a wide batch cannot have been on fastQuorum members. joiningCount further ones have lost their state.
-// The bound on old disks applies only to a batch that holderCount votes cannot rebuild, for which a recovery would have to wait.
-func (a absence) excludesFastPath(holderCount, joiningCount int) bool {
-	exceedsOldDisks := holderCount < erasure.WideHolderCount && a.memberCount > fastPathSpareCount+maxOldDiskCount
-	return exceedsOldDisks || !a.mayHaveWideHolders(joiningCount)
-}
-
-// mayHaveWideHolders reports whether the witnesses allow a decision on the fast path, and further votes could rebuild the batch.
-func (a absence) mayHaveWideHolders(joiningCount int) bool {
-	return a.witnessCount <= fastPathSpareCount && cluster.MemberCount-a.memberCount-joiningCount >= erasure.WideHolderCount
+func (a absence) excludesFastPath(joiningCount int) bool {
+	return a.witnessCount > fastPathSpareCount || a.memberCount > fastPathSpareCount+maxOldDiskCount ||
+		cluster.MemberCount-a.memberCount-joiningCount < erasure.WideHolderCount
 }
 
 // excludesNarrowFastPath is the rule of earlier releases, whose fast path needed all members and tolerated one old disk.

@@ -26,7 +26,7 @@ func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State
 		return answer
 	}
 	q := queryContext{reader: reader, keys: keyBuilder{allocation}, state: state, query: query, answer: answer}
-	answer.Locations = q.listLocations()
+	answer.Locations = q.listOpenLocations()
 	switch query.Kind {
 	case QueryFile:
 		answer.Status = q.readFile()
@@ -46,18 +46,11 @@ func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State
 		q.listLocks()
 	case QuerySnapshots:
 		q.listSnapshots()
-	case QueryDiff:
-		answer.Status = q.listDifferences()
-	case QueryPathVersions:
-		q.listPathVersions()
 	case QueryUploads:
 		q.listUploads()
 	case QueryParts:
 		answer.Status = q.listParts()
-	case QueryCopy:
-		answer.Status = q.readCopy()
 	}
-	q.resolveAnswer()
 	return answer
 }
 

@@ -104,7 +104,6 @@ func (a *applier) applyOperation(index int, operation *Operation, isStale bool) 
 	a.guarded.isAll = a.guarded.isAll || (a.isLegacy() && guardsAllLegacyPaths(operation.Conditions))
 	result := a.result
 	result.Version, result.Time = a.version, a.state.Time
-	result.IsShortOfRoom = a.state.isShortOfRoom()
 	switch {
 	case isStale:
 		result.Status = StatusStale
@@ -162,9 +161,6 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 	if condition.Kind == ConditionPrefixAbsent {
 		return !a.hasPrefix(condition.Path), false
 	}
-	if condition.Kind == ConditionMirror {
-		return a.state.Mirror.Token == condition.Version, false
-	}
 	if condition.Kind == ConditionLease {
 		return a.hasLease(condition), false
 	}
@@ -207,9 +203,7 @@ func (a *applier) applyChanges() Status {
 		return StatusQuotaExceeded
 	}
 	// Only the net growth counts, so an allocation that is over its quota can still replace and delete files.
-	// A mirror's target has files of two snapshots during a copy or a promotion, which could otherwise never finish.
-	quota := a.state.Settings.QuotaBytes
-	if quota != 0 && a.state.GetUsedBytes() > max(quota, initialBytes) && !a.operation.hasMirrorCondition() {
+	if quota := a.state.Settings.QuotaBytes; quota != 0 && a.state.GetUsedBytes() > max(quota, initialBytes) {
 		return StatusQuotaExceeded
 	}
 	return StatusOK
@@ -249,14 +243,11 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeStoreBlobs:    (*applier).applyStoreBlobs,
 	ChangeDeleteBlobs:   (*applier).applyDeleteBlobs,
 	ChangeCloseRange:    (*applier).applyCloseRange,
-	ChangeSetDemand:     (*applier).applySetDemand,
-	ChangeRelocateBlob:  (*applier).applyRelocateBlob,
 
 	ChangeCreateSnapshot:    (*applier).applyCreateSnapshot,
 	ChangeDeleteSnapshot:    (*applier).applyDeleteSnapshot,
 	ChangeMaintainSnapshots: (*applier).applyMaintainSnapshots,
 	ChangeCopyVersion:       (*applier).applyCopyVersion,
-	ChangeSetMirror:         (*applier).applySetMirror,
 }
 
 func (a *applier) applyChange(change *Change) Status {
@@ -268,9 +259,6 @@ func (a *applier) applyChange(change *Change) Status {
 	}
 	if a.state.Settings.ReadOnly && change.Kind.needsWritableAllocation() {
 		return StatusReadOnly
-	}
-	if a.isOutsideMirror() && change.isReservedForMirror() {
-		return StatusMirrorTarget
 	}
 	return changeHandlers[change.Kind](a, change)
 }

@@ -160,10 +160,7 @@ func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix
 		if length := len(file.path) - len(sourcePrefix) + len(destinationPrefix); length == 0 || length > MaxPathLength {
 			return StatusInvalidPath
 		}
-		file.current.hasBorrowedExtents = a.mayLendExtents()
-		if !file.current.hasBorrowedExtents {
-			a.retainExtents(file.current.Extents)
-		}
+		a.retainExtents(file.current.Extents)
 		if status := a.checkWork(); status != StatusOK {
 			return status
 		}

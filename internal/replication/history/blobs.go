@@ -18,18 +18,7 @@ type blobRecord struct {
 	referenceCount uint64
 	// location is Blob.Location.
 	location cluster.AllocationID
-	// size is Blob.Size if a batch of format 3 has named the staged blob in a file.
-	size int64
-	// relocated is the copy that has the fragments of a referenced blob, unless it is zero.
-	relocated Blob
-	// original is zero except in the record of a copy. It outlasts the copy, for readers that still name that.
-	original cluster.UniqueID
 }
-
-func (r blobRecord) isRelocated() bool { return r.relocated.Size > 0 }
-
-// hasFragments reports whether members keep fragments under the ID of the record.
-func (r blobRecord) hasFragments() bool { return r.referenceCount > 0 && !r.isRelocated() }
 
 var implicitBlobRecord = blobRecord{referenceCount: 1}
 
@@ -37,9 +26,6 @@ var implicitBlobRecord = blobRecord{referenceCount: 1}
 func (r *blobRecord) Code(c *codec.Codec) {
 	fields := c.BeginTagged()
 	fields.CodeField(1, r.location != cluster.AllocationID{}, func() { r.location.Code(c) })
-	fields.CodeField(2, r.size != 0, func() { codec.Int(c, &r.size) })
-	fields.CodeField(3, r.isRelocated(), func() { r.relocated.Code(c) })
-	fields.CodeField(4, !r.original.IsZero(), func() { r.original.Code(c) })
 	fields.End()
 	c.Bool(&r.isStaged)
 	codec.Uint(c, &r.referenceCount)
@@ -55,18 +41,8 @@ func (a *applier) getBlobRecord(key []byte) (blobRecord, bool) {
 	return record, true
 }
 
-func loadBlobRecord(reader kv.Reader, keys keyBuilder, blob cluster.UniqueID) blobRecord {
-	value := reader.Get(keys.makeBlobKey(blob))
-	if value == nil {
-		return implicitBlobRecord
-	}
-	var record blobRecord
-	decodeStored(value, &record)
-	return record
-}
-
 func (a *applier) setBlobRecord(key []byte, record blobRecord) {
-	if !record.isStaged && record.referenceCount <= 1 && !record.isRelocated() {
+	if !record.isStaged && record.referenceCount <= 1 {
 		a.setValue(key, nil)
 		return
 	}
@@ -99,12 +75,6 @@ func (a *applier) nameContent(content *Content) ([]Extent, Status) {
 			a.work += int(blob.Size / stagedBytesPerWork)
 		case record.referenceCount == 0, record.location != blob.Location:
 			return nil, StatusBlobAborted
-		case !a.isLegacy() && record.size != blob.Size:
-			// A relocation would truncate the blob for its other references.
-			return nil, StatusBlobAborted
-		}
-		if !a.isLegacy() {
-			record.size = blob.Size
 		}
 		record.referenceCount++
 		a.setBlobRecord(key, record)
@@ -136,12 +106,11 @@ func (a *applier) releaseExtents(extents []Extent) {
 		record, found := a.getBlobRecord(key)
 		// The count is 0 already only if a client has reused or aborted the ID of an inline blob.
 		record.referenceCount = max(record.referenceCount, 1) - 1
-		if record.referenceCount == 0 {
-			a.releaseFragments(extents[i].Blob, record)
-			record.relocated, record.size = Blob{}, 0
-		}
 		if found {
 			a.setBlobRecord(key, record)
+		}
+		if record.referenceCount == 0 {
+			a.releaseBlob(extents[i].Blob)
 		}
 	}
 }
@@ -163,16 +132,19 @@ func (a *applier) applyAbortBlob(change *Change) Status {
 	if !found {
 		a.setBlobRecord(key, blobRecord{isStaged: true})
 	}
-	if !found || !record.hasFragments() {
+	if !found || record.referenceCount == 0 {
 		a.released = append(a.released, Blob{ID: change.Blob})
 	}
 	return StatusOK
 }
 
-// IsBlobReleased reports whether a blob is relocated, or is staged and was aborted or has lost its last reference.
-// No operation can need its fragments again.
+// IsBlobReleased reports whether a staged blob was aborted or has lost its last reference. No operation can name it again.
 func IsBlobReleased(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
-	return !loadBlobRecord(reader, keyBuilder{allocation}, blob).hasFragments()
+	record := implicitBlobRecord
+	if value := reader.Get(keyBuilder{allocation}.makeBlobKey(blob)); value != nil {
+		decodeStored(value, &record)
+	}
+	return record.referenceCount == 0
 }
 
 // ScanBlobs iterates over every referenced local blob of an allocation that is not deleted, possibly more than once.

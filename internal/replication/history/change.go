@@ -89,13 +89,6 @@ const (
 	ChangeMaintainSnapshots
 	// ChangeCopyVersion is ChangeCopy of the file that Source had at Version.
 	ChangeCopyVersion
-	// ChangeSetMirror replaces State.Mirror by Mirror.
-	ChangeSetMirror
-
-	// ChangeSetDemand records in an owner, from Spread, why it spreads.
-	ChangeSetDemand
-	// ChangeRelocateBlob replaces Blob, which the file at Source uses, by the only staged blob of Content. It changes no file.
-	ChangeRelocateBlob
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
@@ -124,7 +117,6 @@ const (
 	fieldUsage
 	fieldSpread
 	fieldSnapshot
-	fieldMirror
 )
 
 var changeKinds = [...]struct {
@@ -163,22 +155,18 @@ var changeKinds = [...]struct {
 
 	ChangeCorrectUsage:  {name: "correct-usage", fields: fieldUsage},
 	ChangeAddLocation:   {name: "add-location", fields: fieldSpread},
-	ChangeReserveRange:  {name: "reserve-range", fields: fieldSpread},
+	ChangeReserveRange:  {name: "reserve-range", fields: fieldSpread, addsData: true},
 	ChangeSealRange:     {name: "seal-range", fields: fieldSpread},
 	ChangeFinishRelease: {name: "finish-release", fields: fieldSpread},
 	ChangeSetOwner:      {name: "set-owner", fields: fieldSpread},
 	ChangeStoreBlobs:    {name: "store-blobs", fields: fieldSpread | fieldContent, addsData: true},
 	ChangeDeleteBlobs:   {name: "delete-blobs", fields: fieldSpread},
 	ChangeCloseRange:    {name: "close-range", fields: fieldSpread},
-	ChangeSetDemand:     {name: "set-demand", fields: fieldSpread},
-	ChangeRelocateBlob:  {name: "relocate-blob", fields: fieldSource | fieldBlob | fieldContent},
 
 	ChangeCreateSnapshot:    {name: "create-snapshot", fields: fieldSnapshot | fieldVersion},
 	ChangeDeleteSnapshot:    {name: "delete-snapshot", fields: fieldSnapshot},
 	ChangeMaintainSnapshots: {name: "maintain-snapshots"},
 	ChangeCopyVersion:       {name: "copy", fields: fieldPath | fieldSource | fieldAttributes | fieldFlags | fieldVersion, addsData: true},
-
-	ChangeSetMirror: {name: "set-mirror", fields: fieldMirror},
 }
 
 func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }
@@ -289,7 +277,6 @@ type Change struct {
 	Usage    *Usage
 	Spread   *SpreadChange
 	Snapshot *Snapshot
-	Mirror   *MirrorState
 	// RemovedAttributes lists keys.
 	RemovedAttributes []string
 }
@@ -340,7 +327,6 @@ func (h *Change) codeTaggedFields(c *codec.Codec) {
 	fields.CodeField(23, h.Settings.Placement != nil, func() {
 		codec.Optional(c, &h.Settings.Placement, func(value *Placement, c *codec.Codec) { codec.Uint(c, value) })
 	})
-	fields.CodeField(27, h.Mirror != nil, func() { codec.Optional(c, &h.Mirror, (*MirrorState).Code) })
 	fields.CodeField(30, h.Settings.TotalQuotaBytes != nil, func() {
 		codec.Optional(c, &h.Settings.TotalQuotaBytes, func(value *int64, c *codec.Codec) { codec.Int(c, value) })
 	})
@@ -420,7 +406,7 @@ func (h *Change) getEncodedSize() int {
 	if h.Usage != nil {
 		size += usageEncodedSize
 	}
-	size += h.Prune.getEncodedSize() + h.Spread.getEncodedSize() + h.Snapshot.getEncodedSize() + h.Mirror.getEncodedSize()
+	size += h.Prune.getEncodedSize() + h.Spread.getEncodedSize() + h.Snapshot.getEncodedSize()
 	return size + sumSizes(h.RemovedAttributes, getEncodedKeySize)
 }
 

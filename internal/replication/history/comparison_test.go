@@ -70,7 +70,6 @@ func compareBatch(t *testing.T, g *generator, parent comparedVersion) comparedVe
 	require.NoError(t, CheckCompleteness(child.reader, testAllocation, &child.state))
 	require.Zero(t, ComputeUsageCorrection(child.reader, testAllocation, &child.state))
 
-	compareHistoryQueries(t, g, child)
 	queries := []Query{{Kind: QueryList}, {Kind: QueryList, AtVersion: true, Version: child.state.Horizon}}
 	for range 6 {
 		queries = append(queries, g.generateQuery(&child.state))

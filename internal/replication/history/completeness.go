@@ -63,9 +63,6 @@ func countReferences(reader kv.Reader, allocation cluster.AllocationID) (counts 
 	var blobs []cluster.UniqueID
 	for reference := range ScanReferences(reader, allocation, nil) {
 		counts.fileCounts[reference.Kind]++
-		if reference.isBorrowed {
-			continue
-		}
 		for _, extent := range reference.Extents {
 			blobs = append(blobs, extent.Blob.ID)
 			if extent.Blob.Size > erasure.InlineLimit {
@@ -113,12 +110,20 @@ func countRecords(reader kv.Reader, keys keyBuilder, state *State) recordCounts 
 			var record Record
 			decodeStored(value, &record)
 			counts.expectedChunkCount += int64(record.extraChunkCount)
-			counts.pathCount += int64(len(decodeChunk(record.firstChunk)))
+			counts.pathCount += countChunkPaths(record.firstChunk)
 		}
 	}
 	for _, value := range kv.ScanPrefix(reader, append(kv.MakeKey(kv.SpaceOld, keys.allocation, 1), tagChunk)) {
 		counts.chunkCount++
-		counts.pathCount += int64(len(decodeChunk(value)))
+		counts.pathCount += countChunkPaths(value)
 	}
 	return counts
+}
+
+func countChunkPaths(encoded []byte) int64 {
+	var chunk pathChunk
+	if len(encoded) > 0 {
+		decodeStored(encoded, &chunk)
+	}
+	return int64(len(chunk))
 }

@@ -38,7 +38,7 @@ func collectGuardedPaths(conditions []Condition) guardedPaths {
 	for i := range conditions {
 		switch condition := &conditions[i]; condition.Kind {
 		case ConditionSourceVersion, ConditionNotRenamedOnto, ConditionOtherPathsUnchanged:
-		case ConditionAllocationVersion, ConditionMirror:
+		case ConditionAllocationVersion:
 			guarded.isAll = true
 		case ConditionPrefixAbsent:
 			guarded.prefixes = append(guarded.prefixes, condition.Path)

@@ -29,13 +29,10 @@ func (s *pathState) resolvePast(reader kv.Reader, keys keyBuilder, version uint6
 	}
 	value := findSupersededValue(reader, keys, s.path, version)
 	if file := decode(value); file != nil && file.Version <= version {
-		s.setPast(file)
+		s.past = file
 	}
 	return len(value)
 }
-
-// setPast hides who holds the references of a superseded file, because a prune changes that.
-func (s *pathState) setPast(file *File) { s.past, file.hasBorrowedExtents = file, false }
 
 // hasChanged reports whether the path's file is another one than at the resolved version.
 func (s pathState) hasChanged() bool { return s.current != s.past }
@@ -83,29 +80,6 @@ func (c *fileCursor) seekPath(path string) {
 	}
 }
 
-// advanceToPath is seekPath for a path above all that the cursor has passed. It does not move an iterator that is far enough,
-// because each seek would skip the same run of deleted keys again.
-func (c *fileCursor) advanceToPath(path string) {
-	if c.hasFile && c.filePath < path {
-		c.setFilePosition(c.files.SeekGE(c.keys.makeFileKey(path)))
-	}
-	if c.hasOldFile && c.oldFilePath < path {
-		c.seekOldFile(path)
-	}
-}
-
-// peekPath returns the path that readPath would read.
-func (c *fileCursor) peekPath() (path string, isFound bool) {
-	if c.isAtCurrentFile() {
-		return c.filePath, true
-	}
-	return c.oldFilePath, c.hasOldFile
-}
-
-func (c *fileCursor) isAtCurrentFile() bool {
-	return c.hasFile && (!c.hasOldFile || c.filePath <= c.oldFilePath)
-}
-
 func (c *fileCursor) setFilePosition(valid bool) {
 	c.hasFile = valid
 	if valid {
@@ -127,7 +101,7 @@ func (c *fileCursor) setOldFilePosition(valid bool) {
 // readPath returns the state at the cursor and the number of bytes that it read, and advances.
 func (c *fileCursor) readPath() (state pathState, size int, found bool) {
 	switch {
-	case c.isAtCurrentFile():
+	case c.hasFile && (!c.hasOldFile || c.filePath <= c.oldFilePath):
 		value := c.files.Value()
 		state, size = pathState{path: c.filePath, current: c.decode(value)}, len(value)
 		c.setFilePosition(c.files.Next())
@@ -159,7 +133,7 @@ func (c *fileCursor) readPast(state *pathState) int {
 	}
 	value := c.oldFiles.Value()
 	if file := c.decode(value); file.Version <= c.version {
-		state.setPast(file)
+		state.past = file
 	}
 	return len(value)
 }

@@ -178,8 +178,6 @@ type File struct {
 	ID, ContentVersion uint64
 	// appendBase is 0, or the last content version that was no append.
 	appendBase uint64
-	// hasBorrowedExtents marks an earlier version whose extents no blob record counts.
-	hasBorrowedExtents bool
 	// ContentTime is the modification time: the Time of the write with ContentVersion.
 	ContentTime int64
 	Size        int64
@@ -208,7 +206,6 @@ func (f *File) codeSummary(c *codec.Codec) {
 	idDifference, timeOffset := f.ID^f.ContentVersion, f.Time-f.ContentTime
 	if c.IsDecoding() {
 		f.ContentVersion, f.appendBase, f.ContentTime, f.Digest, idDifference, timeOffset = 0, 0, 0, ContentDigest{}, 0, 0
-		f.hasBorrowedExtents = false
 	}
 	fields := c.BeginTagged()
 	fields.CodeUint(1, &f.ContentVersion)
@@ -216,7 +213,6 @@ func (f *File) codeSummary(c *codec.Codec) {
 	fields.CodeField(3, f.ContentVersion != 0 && timeOffset != 0, func() { codec.Int(c, &timeOffset) })
 	fields.CodeField(4, f.Digest.IsSet(), func() { c.Array(f.Digest[:]) })
 	fields.CodeUint(8, &f.appendBase)
-	fields.CodeFlag(12, &f.hasBorrowedExtents)
 	fields.End()
 	if c.IsDecoding() {
 		if f.ID = f.ContentVersion ^ idDifference; f.ContentVersion != 0 {

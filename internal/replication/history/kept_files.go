@@ -11,7 +11,7 @@ import (
 )
 
 // A kept file is an earlier version that the horizon has passed, but that is not released, because the file which replaced
-// it may have too few fragments, or because it is pinned. It stays under its key, so it is repaired, and can be read and restored.
+// it may have too few fragments. It stays under its key, so it is repaired, and can be read and restored by its path.
 
 // MaxReleasedPaths limits PruneOptions.ReleasedPaths.
 const MaxReleasedPaths = 1024
@@ -24,14 +24,11 @@ type PruneOptions struct {
 	RecordLimit uint64
 	// ReleasedPaths, unless empty, makes the prune do nothing but release the files that are kept at these paths up to its Version.
 	ReleasedPaths []string
-	// Pins are results of ResolveFilePin. Their files are kept in any case.
-	Pins FilePins
 }
 
 // Code implements codec.Value.
 func (o *PruneOptions) Code(c *codec.Codec) {
 	fields := c.BeginTagged()
-	fields.CodeField(1, len(o.Pins) > 0, func() { o.Pins.Code(c) })
 	fields.End()
 	codec.Uint(c, &o.RecordLimit)
 	c.Bool(&o.KeepsReplaced)
@@ -43,7 +40,7 @@ func (o *PruneOptions) getEncodedSize() int {
 	if o == nil {
 		return 0
 	}
-	return fixedSize + sumSizes(o.ReleasedPaths, getEncodedKeySize) + sumSizes(o.Pins, (*FilePin).getEncodedSize)
+	return fixedSize + sumSizes(o.ReleasedPaths, getEncodedKeySize)
 }
 
 func (k keyBuilder) makeKeptPrefix(pathPrefix string) []byte {
@@ -69,10 +66,10 @@ func (a *applier) keepFile(path string, version uint64) {
 	a.state.KeptFileCount++
 }
 
-// releaseKeptFiles releases the files that versions up to lastVersion superseded at the released paths, until the work reaches workLimit.
-func (a *applier) releaseKeptFiles(options *PruneOptions, lastVersion uint64, workLimit int) {
-	for paths := options.ReleasedPaths; len(paths) > 0 && a.work < workLimit; {
-		key := findUnpinnedKeptKey(a.effects.Writes, a.keys, paths[0], options.Pins)
+// releaseKeptFiles releases the files that versions up to lastVersion superseded at paths, until the work reaches workLimit.
+func (a *applier) releaseKeptFiles(paths []string, lastVersion uint64, workLimit int) {
+	for len(paths) > 0 && a.work < workLimit {
+		key := findKeptKey(a.effects.Writes, a.keys, paths[0], 0)
 		a.work += scannedPathWork
 		if key == nil || parseSupersedingVersion(key) > lastVersion {
 			paths = paths[1:]
@@ -88,16 +85,6 @@ func (a *applier) releaseKeptFiles(options *PruneOptions, lastVersion uint64, wo
 func findKeptKey(reader kv.Reader, keys keyBuilder, path string, version uint64) []byte {
 	for key := range kv.ScanRange(reader, keys.makeKeptKey(path, version+1), keys.makeKeptKey(path, latestVersion)) {
 		return bytes.Clone(key)
-	}
-	return nil
-}
-
-// findUnpinnedKeptKey returns the index key of the first kept file of path that pins lacks, or nil.
-func findUnpinnedKeptKey(reader kv.Reader, keys keyBuilder, path string, pins FilePins) []byte {
-	for key := range kv.ScanPrefix(reader, keys.makeKeptPathPrefix(path)) {
-		if !pins.hasFile(path, parseSupersedingVersion(key)) {
-			return bytes.Clone(key)
-		}
 	}
 	return nil
 }
@@ -136,7 +123,7 @@ func ScanKeptPaths(reader kv.Reader, allocation cluster.AllocationID, start stri
 				if kept.Path != "" && !yield(kept) {
 					return
 				}
-				kept = KeptPath{Path: path, Current: loadCurrentFile(reader, keys, path)}
+				kept = KeptPath{Path: path, Current: decodeFile(reader.Get(keys.makeFileKey(path)))}
 			}
 			kept.LastVersion = parseSupersedingVersion(key) - 1
 		}

@@ -24,7 +24,6 @@ import (
 //	SpaceOld      tagPinnedFile, snapshot ID, version, path one byte: that superseded file is pinned
 //	SpaceOld      tagDeletedPin, version, snapshot ID       the pinned version of a snapshot that this version deleted
 //	SpaceOld      tagEndedPin, version, snapshot ID         the index key from which to expire its files
-//	SpaceOld      tagWrite, version, 0 or 1, path           one byte: this version wrote the path, or with 1 the prefix
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
@@ -50,7 +49,6 @@ const (
 	tagPinnedFile = 'F'
 	tagDeletedPin = 'D'
 	tagEndedPin   = 'E'
-	tagWrite      = 'W'
 )
 
 // A path that other fields follow is escaped and terminated, which preserves

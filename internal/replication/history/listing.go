@@ -90,10 +90,9 @@ func (q *Query) findCommonPrefix(path string) (string, bool) {
 	return path[:len(path)-len(remainder)], found
 }
 
-// ScansOldFiles reports whether the query scans superseded files. Its cost then does not follow the size of its answer.
+// ScansOldFiles reports whether the query lists a version whose files differ from the current ones. Its cost then has no bound.
 func (q *Query) ScansOldFiles(state *State) bool {
-	listsOldVersion := (q.Kind == QueryList || q.FallbackSuffix != "") && q.AtVersion && q.Version < state.LastChangeVersion
-	return listsOldVersion || q.Kind == QueryDiff || q.Kind == QueryPathVersions
+	return (q.Kind == QueryList || q.FallbackSuffix != "") && q.AtVersion && q.Version < state.LastChangeVersion
 }
 
 func (q *queryContext) listFiles() Status {

@@ -21,12 +21,6 @@ const (
 	// MaxFileLocks limits the locks on one file.
 	MaxFileLocks = 1024
 
-	// maxQueuedLocks keeps waiters from filling a file's list.
-	maxQueuedLocks = MaxFileLocks / 4
-	// abandonedLockLifetime outlasts the suspension of a workstation, whose locks are intact unless someone has asked for them.
-	abandonedLockLifetime = 7 * 24 * time.Hour
-	sweptLockCount        = 64
-
 	// tagLocks is followed, in kv.SpaceUpload, by a file ID. The value is a lockList.
 	tagLocks             = 'l'
 	lockRangeEncodedSize = 21
@@ -45,21 +39,6 @@ func (r *LockRange) Code(c *codec.Codec) {
 	c.Bool(&r.IsExclusive)
 }
 
-// LockTurn says how a request treats the owners that wait for the same file. Values never change.
-type LockTurn uint8
-
-// The turns. A waiter is ready if no held lock excludes it. Only ready ones delay a request, so the order adds no deadlock.
-const (
-	// TurnIgnored passes all waiters.
-	TurnIgnored LockTurn = iota
-	// TurnRespected is refused for an earlier ready waiter that it would exclude.
-	TurnRespected
-	// TurnForced removes those waiters, which the sender takes for dead.
-	TurnForced
-	// TurnAwaited holds nothing, and makes the owner a waiter.
-	TurnAwaited
-)
-
 // Lock is all that one owner holds of one file. Locks are advisory: they exclude only each other.
 type Lock struct {
 	FileID uint64
@@ -67,7 +46,6 @@ type Lock struct {
 	Lease, Sequence uint64
 	// IsByteRange selects the locks of fcntl instead of those of flock. As in Linux, the two kinds are independent.
 	IsByteRange bool
-	Turn        LockTurn
 	Ranges      []LockRange
 	// Path, Host and ProcessID only describe the lock.
 	Path, Host string
@@ -79,9 +57,6 @@ type Lock struct {
 
 // Code implements codec.Value.
 func (l *Lock) Code(c *codec.Codec) {
-	fields := c.BeginTagged()
-	fields.CodeField(1, l.Turn != TurnIgnored, func() { codec.Uint(c, &l.Turn) })
-	fields.End()
 	codec.Uint(c, &l.FileID)
 	codec.Uint(c, &l.Lease)
 	codec.Uint(c, &l.Sequence)
@@ -98,15 +73,12 @@ func (l *Lock) getEncodedSize() int {
 	if l == nil {
 		return 0
 	}
-	return 72 + lockRangeEncodedSize*len(l.Ranges) + len(l.Path) + len(l.Host) + len(l.Author)
+	return 64 + lockRangeEncodedSize*len(l.Ranges) + len(l.Path) + len(l.Host) + len(l.Author)
 }
 
 func (l *Lock) validate() error {
 	if l == nil || l.FileID == 0 || l.Lease == 0 {
 		return errors.New("lock has no file ID or no lease")
-	}
-	if l.Turn == TurnAwaited && len(l.Ranges) > 1 {
-		return fmt.Errorf("waiter has %d ranges; expected one", len(l.Ranges))
 	}
 	for _, locked := range l.Ranges {
 		if locked.First > locked.Last {
@@ -115,7 +87,6 @@ func (l *Lock) validate() error {
 	}
 	return cmp.Or(
 		checkLimit("lock range count", len(l.Ranges), MaxLockRanges), validatePath(l.Path, true),
-		checkLimit("lock turn", int(l.Turn), int(TurnAwaited)),
 		checkLimit("host length", len(l.Host), MaxAuthorLength), checkLimit("author length", len(l.Author), MaxAuthorLength),
 	)
 }
@@ -138,30 +109,6 @@ func (l *Lock) FindConflict(requested *Lock) (LockRange, bool) {
 // IsExpiredAt reports whether a conflicting request breaks the lock at now, in Unix nanoseconds.
 func (l *Lock) IsExpiredAt(now int64) bool { return now-l.RenewalTime > int64(LeaseDuration) }
 
-// FindBlockers returns the holders among the locks on one file that exclude requested, and the ready waiters before it that would.
-func FindBlockers(locks []Lock, requested *Lock) (holders, waiters []Lock) {
-	isEarlier := true
-	for _, other := range locks {
-		isEarlier = isEarlier && other.Lease != requested.Lease
-		switch _, isConflicting := other.FindConflict(requested); {
-		case !isConflicting:
-		case other.Turn != TurnAwaited:
-			holders = append(holders, other)
-		case isEarlier && requested.Turn != TurnIgnored && !slices.ContainsFunc(locks, other.isExcludedBy):
-			waiters = append(waiters, other)
-		}
-	}
-	return holders, waiters
-}
-
-func (l *Lock) isExcludedBy(other Lock) bool {
-	if other.Turn == TurnAwaited {
-		return false
-	}
-	_, isConflicting := other.FindConflict(l)
-	return isConflicting
-}
-
 type lockList []Lock
 
 // Code implements codec.Value.
@@ -182,7 +129,7 @@ func (k keyBuilder) makeLockKey(fileID uint64) []byte {
 
 func (a *applier) hasLease(condition *Condition) bool {
 	return slices.ContainsFunc(decodeLocks(a.getValue(a.keys.makeLockKey(condition.FileID))), func(held Lock) bool {
-		return held.Lease == condition.Lease && held.Sequence >= condition.Version && held.Turn != TurnAwaited
+		return held.Lease == condition.Lease && held.Sequence >= condition.Version
 	})
 }
 
@@ -192,7 +139,7 @@ func (a *applier) applySetLock(change *Change) Status {
 	var kept lockList
 	for _, held := range decodeLocks(a.getValue(key)) {
 		a.work += len(held.Ranges) * len(requested.Ranges)
-		isConflicting := requested.Turn != TurnAwaited && requested.isExcludedBy(held)
+		_, isConflicting := held.FindConflict(&requested)
 		// After the allocation's time has stepped back, a dead holder's renewal would otherwise last until that time returns.
 		isAbandoned := max(a.state.Time-held.RenewalTime, held.RenewalTime-a.state.Time) > int64(maxClockSkew)
 		switch {
@@ -200,26 +147,15 @@ func (a *applier) applySetLock(change *Change) Status {
 			return StatusOK
 		case isConflicting && !held.IsExpiredAt(a.state.Time) && !isAbandoned:
 			return StatusLocked
-		case !isConflicting && !isAbandoned:
+		case held.Lease != requested.Lease && !isConflicting && !isAbandoned:
 			kept = append(kept, held)
 		}
 	}
-	isRemoved := map[uint64]bool{requested.Lease: true}
-	if requested.Turn == TurnRespected || requested.Turn == TurnForced {
-		_, waiters := FindBlockers(kept, &requested)
-		if a.work += len(kept) * len(kept); len(waiters) > 0 && requested.Turn == TurnRespected {
-			return StatusLocked
-		}
-		for _, waiter := range waiters {
-			isRemoved[waiter.Lease] = true
-		}
-	}
-	kept = slices.DeleteFunc(kept, func(held Lock) bool { return isRemoved[held.Lease] })
 	if len(requested.Ranges) > 0 {
 		kept = append(kept, requested)
 	}
 	switch {
-	case len(kept) > MaxFileLocks, requested.Turn == TurnAwaited && len(kept) > maxQueuedLocks:
+	case len(kept) > MaxFileLocks:
 		return StatusTooLarge
 	case len(kept) == 0:
 		a.setValue(key, nil)
@@ -227,15 +163,6 @@ func (a *applier) applySetLock(change *Change) Status {
 		a.setValue(key, codec.Encode(&kept))
 	}
 	return StatusOK
-}
-
-// sweepLocks deletes the abandoned ones among a run of lock lists, because a deleted file is never locked again.
-func (a *applier) sweepLocks() {
-	isInUse := func(held Lock) bool { return a.state.Time-held.RenewalTime < int64(abandonedLockLifetime) }
-	start := a.keys.makeLockKey(binary.BigEndian.Uint64(a.state.Head.Hash[:]))
-	a.sweepKeys(a.keys.makeLockPrefix(), start, sweptLockCount, func(value []byte) bool {
-		return !slices.ContainsFunc(decodeLocks(value), isInUse)
-	})
 }
 
 // getLockBounds returns the keys that a QueryLocks reads.

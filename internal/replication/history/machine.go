@@ -34,11 +34,6 @@ func (m *Machine) Apply(reader kv.Reader, parent State, batch *SealedBatch) *Eff
 		}
 	}
 
-	if parent.Deleted && !a.isLegacy() {
-		// No prune applies to a deleted allocation. CollectDeleted removes the records.
-		a.state.PrunedVersion = getPrunableVersion(a.version)
-	}
-
 	effects := a.buildEffects(batch)
 	a.release()
 	m.operations.appendBatch(effects.State.Head, batch.Operations)

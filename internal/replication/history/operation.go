@@ -39,8 +39,6 @@ const (
 	ConditionDirectoryEmpty
 	// ConditionLease requires that Lease has a lock on FileID, with a Lock.Sequence of at least Version. Its Path is empty.
 	ConditionLease
-	// ConditionMirror requires that MirrorState.Token is Version. It replaces the check of BaseVersion. Its Path is empty.
-	ConditionMirror
 
 	conditionKindEnd
 )

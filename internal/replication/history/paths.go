@@ -44,7 +44,7 @@ func (a *applier) replaceFile(path string, current, next *File) Status {
 
 	var value []byte
 	if next != nil {
-		next.Version, next.Time, next.hasBorrowedExtents = a.version, a.state.Time, false
+		next.Version, next.Time = a.version, a.state.Time
 		a.state.FileCount++
 		a.state.FileBytes += next.Size
 		value = encodeFile(next)

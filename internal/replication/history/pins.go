@@ -95,25 +95,20 @@ func (a *applier) endExpiredPin() {
 	}
 }
 
-// pruneEndedPin expires the next files of the first ended pin, and then trims the write index. It stores its position,
+// pruneEndedPin expires the next files of the first ended pin. It stores its position in the index,
 // because each step would otherwise scan the store's tombstones of all earlier ones.
 func (a *applier) pruneEndedPin(options *PruneOptions) {
 	key, position := a.findFirstKey(tagEndedPin, 0)
 	if key == nil {
 		a.failForAbsentKey("a pin that ended by version %d", a.state.Horizon)
 	}
-	if position[kv.PrefixLength] == tagPinnedFile {
-		_, id, _ := parseNumberKey(key)
-		position = a.expirePinnedFiles(id, position, options)
-	} else if position = a.trimWriteIndex(position); position == nil {
-		a.state.Snapshots.EndedCount--
+	_, id, _ := parseNumberKey(key)
+	var indexKeys [][]byte
+	for indexKey := range kv.ScanRange(a.effects.Writes, position, a.keys.makeNumberKey(tagPinnedFile, id+1)) {
+		if indexKeys = append(indexKeys, bytes.Clone(indexKey)); len(indexKeys) == unpinnedFilesPerStep {
+			break
+		}
 	}
-	a.setValue(key, position)
-}
-
-// expirePinnedFiles expires some files of the pin id from position on. It returns the next position, or the start of the write index.
-func (a *applier) expirePinnedFiles(id uint64, position []byte, options *PruneOptions) []byte {
-	indexKeys := a.listStepKeys(position, a.keys.makeNumberKey(tagPinnedFile, id+1))
 	for _, position = range indexKeys {
 		_, version, path := parseNumberKey(position)
 		a.setValue(position, nil)
@@ -121,9 +116,10 @@ func (a *applier) expirePinnedFiles(id uint64, position []byte, options *PruneOp
 		a.expireOldFile(string(path), version, options)
 	}
 	if len(indexKeys) < unpinnedFilesPerStep {
-		return a.keys.makeNumberKey(tagWrite)
+		position = nil
+		a.state.Snapshots.EndedCount--
 	}
-	return position
+	a.setValue(key, position)
 }
 
 // checkSnapshotCounts is the part of CheckCompleteness for snapshots. Without a pin, a prune would release a snapshot's files.
@@ -137,6 +133,5 @@ func checkSnapshotCounts(reader kv.Reader, keys keyBuilder, state *SnapshotState
 		checkCount("deleted pins", countKeys(reader, keys.makeNumberKey(tagDeletedPin)), int64(state.DeletedCount)),
 		checkCount("ended pins", countKeys(reader, keys.makeNumberKey(tagEndedPin)), int64(state.EndedCount)),
 		checkCount("index keys of pinned files", countKeys(reader, keys.makeNumberKey(tagPinnedFile)), int64(state.FileCount)),
-		checkCount("keys of the write index", countKeys(reader, keys.makeNumberKey(tagWrite)), int64(state.WriteCount)),
 	)
 }

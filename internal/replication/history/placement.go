@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,10 +14,12 @@ type Placement uint8
 
 // The placements.
 const (
-	// PlacementDefault acts as PlacementAuto.
+	// PlacementDefault acts as PlacementSingle. PlacementAuto removes the ceiling of one group's capacity. It is off by default, because
+	// spread content depends on more nodes, and cannot be moved back. Set it for an allocation that outgrows its group:
+	// journal/data-allocations.md.
 	PlacementDefault Placement = iota
 	PlacementSingle
-	// PlacementAuto spreads once the allocation is large for a member, keeps its members busy, or finds them full.
+	// PlacementAuto spreads once the allocation is large for a member, or its group lacks space.
 	PlacementAuto
 	PlacementSpread
 )
@@ -26,13 +27,13 @@ const (
 var placementNames = []string{PlacementSingle: "single", PlacementAuto: "auto", PlacementSpread: "spread"}
 
 // MaySpread reports whether new blobs may go to data allocations.
-func (p Placement) MaySpread() bool { return p != PlacementSingle }
+func (p Placement) MaySpread() bool { return p == PlacementAuto || p == PlacementSpread }
 
 func (p Placement) String() string {
 	if int(p) >= len(placementNames) {
 		return fmt.Sprintf("placement %d", uint8(p))
 	}
-	return placementNames[cmp.Or(p, PlacementAuto)]
+	return placementNames[max(p, PlacementSingle)]
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -48,7 +49,7 @@ func (p *Placement) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// validate accepts a nil p.
+// validate refuses PlacementDefault, so an allocation with that value has never had a data allocation. p may be nil.
 func (p *Placement) validate() error {
 	if p != nil && (*p == PlacementDefault || *p > PlacementSpread) {
 		return fmt.Errorf("placement %d is none of auto, spread and single", uint8(*p))
@@ -69,40 +70,6 @@ func (l *Location) Code(c *codec.Codec) {
 	codec.Uint(c, &l.Weight)
 }
 
-const (
-	// MinSpreadSize is the least content that writers send to a data allocation, which they do while the owner is short of room.
-	MinSpreadSize = 16 << 10
-	// largeShare is the share of a member's capacity from which an allocation with PlacementAuto spreads.
-	largeShare = 0.02
-)
-
-// PlanRequest describes an owner to the controllers, which choose its locations.
-type PlanRequest struct {
-	Owner     cluster.AllocationID `json:"owner"`
-	Placement Placement            `json:"placement"`
-	// LocalBytes and RemoteBytes count the content in its own group and in its locations.
-	LocalBytes  int64 `json:"local_bytes,omitempty"`
-	RemoteBytes int64 `json:"remote_bytes,omitempty"`
-	IsBusy      bool  `json:"is_busy,omitempty"`
-}
-
-// IsLarge reports whether the size of the owner calls for spreading, on a member with capacityBytes.
-func (r *PlanRequest) IsLarge(capacityBytes int64) bool {
-	return float64(r.LocalBytes+r.RemoteBytes)/cluster.DataCount >= largeShare*float64(capacityBytes)
-}
-
-// Plan answers a PlanRequest.
-type Plan struct {
-	// Locations has all data allocations of the owner that are in the catalog.
-	Locations     []Location `json:"locations"`
-	IsShortOfRoom bool       `json:"is_short_of_room,omitempty"`
-	// OutgoingBytes of content should leave the owner's group, or ReturningBytes should return to it.
-	OutgoingBytes  int64 `json:"outgoing_bytes,omitempty"`
-	ReturningBytes int64 `json:"returning_bytes,omitempty"`
-	// RoomBytes of content fit easily in the location with the highest weight.
-	RoomBytes int64 `json:"room_bytes,omitempty"`
-}
-
 // ListLocations returns the owner's data allocations.
 func ListLocations(reader kv.Reader, owner cluster.AllocationID) (locations []Location) {
 	for key, value := range kv.ScanPrefix(reader, keyBuilder{owner}.makeSpreadPrefix(tagLocation)) {
@@ -111,37 +78,12 @@ func ListLocations(reader kv.Reader, owner cluster.AllocationID) (locations []Lo
 	return locations
 }
 
-func (s *State) mayHaveOpenLocations() bool {
-	return s.Spread.LocationCount > 0 && s.Settings.Placement.MaySpread()
-}
-
-func (s *State) isShortOfRoom() bool { return s.Spread.IsShortOfRoom && s.mayHaveOpenLocations() }
-
-// AddsLocalData is AddsData without the changes whose content is all in data allocations.
-func (o *Operation) AddsLocalData() bool {
-	for index := range o.Changes {
-		change := &o.Changes[index]
-		staged := change.Content.Staged
-		isRemote := len(staged) > 0 && !slices.ContainsFunc(staged, func(blob Blob) bool { return !blob.IsRemote() })
-		if change.Kind.isValid() && changeKinds[change.Kind].addsData && !isRemote {
-			return true
-		}
-	}
-	return false
-}
-
-// listLocations answers Query.WithLocations.
-func (q *queryContext) listLocations() []Location {
-	if !q.query.WithLocations || q.state.Spread.LocationCount == 0 {
+// listOpenLocations answers Query.WithLocations.
+func (q *queryContext) listOpenLocations() []Location {
+	if !q.query.WithLocations || q.state.Spread.LocationCount == 0 || !q.state.Settings.Placement.MaySpread() {
 		return nil
 	}
-	locations := ListLocations(q.reader, q.keys.allocation)
-	if !q.state.mayHaveOpenLocations() {
-		for index := range locations {
-			locations[index].Weight = 0
-		}
-	}
-	return locations
+	return slices.DeleteFunc(ListLocations(q.reader, q.keys.allocation), func(location Location) bool { return location.Weight == 0 })
 }
 
 // HidesHistoryFrom reports whether a sender with that Rights.OldestVersion may see no file and no committed batch.

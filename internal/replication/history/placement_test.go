@@ -6,16 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyOpenLocationsHaveAWeight(t *testing.T) {
+func TestWritersLearnOnlyOpenLocations(t *testing.T) {
 	r := newTestReplica(t)
 	open := makeSpreadChange(ChangeAddLocation, testPeer, BlobRange{})
 	open.Spread.Weight = 3
 	r.commitChanges(open, makeSpreadChange(ChangeAddLocation, otherPeer, BlobRange{}))
-	for placement, expected := range map[Placement][]Location{
-		PlacementSingle: {{testPeer, 0}, {otherPeer, 0}}, PlacementAuto: {{testPeer, 3}, {otherPeer, 0}},
-	} {
+	for placement, expected := range map[Placement][]Location{PlacementSingle: nil, PlacementAuto: {{testPeer, 3}}} {
 		requireChangeStatus(t, r, StatusOK, Change{Kind: ChangeSettings, Settings: SettingsUpdate{Placement: &placement}})
-		require.ElementsMatch(t, expected, r.runQuery(Query{Kind: QueryFile, Path: "absent", WithLocations: true}).Locations)
+		require.Equal(t, expected, r.runQuery(Query{Kind: QueryFile, Path: "absent", WithLocations: true}).Locations)
 	}
 }
 

@@ -22,16 +22,6 @@ func (p *pathChunk) Code(c *codec.Codec) {
 	codec.Slice(c, (*[]string)(p), func(path *string, c *codec.Codec) { c.String(path) })
 }
 
-// decodeChunk returns nil for an absent chunk.
-func decodeChunk(encoded []byte) pathChunk {
-	if len(encoded) == 0 {
-		return nil
-	}
-	var chunk pathChunk
-	decodeStored(encoded, &chunk)
-	return chunk
-}
-
 // indexSupersededPaths stores the batch's chunks: the first in record, and the others in their own keys.
 func (a *applier) indexSupersededPaths(record *Record) {
 	for writes := a.pathWrites; len(writes) > 0; {
@@ -57,20 +47,15 @@ func (a *applier) indexSupersededPaths(record *Record) {
 // applyPrune advances the horizon one version at a time. A file that version V
 // superseded is visible only below V, so it is released when the horizon reaches V.
 func (a *applier) applyPrune(change *Change) Status {
-	closeIterators := a.shareIterators()
-	defer closeIterators()
 	state := &a.state
 	if !a.isLegacy() && state.LastDeleteVersion > 0 {
 		defer a.sweepTombstones()
-	}
-	if !a.isLegacy() {
-		defer a.sweepLocks()
 	}
 	defer a.expireSummaries()
 	options := cmp.Or(change.Prune, &PruneOptions{RecordLimit: math.MaxUint64})
 	workLimit := a.work + min(int(cmp.Or(change.WorkLimit, maxPruneWork)), maxPruneWork)
 	if len(options.ReleasedPaths) > 0 {
-		a.releaseKeptFiles(options, change.Version, workLimit)
+		a.releaseKeptFiles(options.ReleasedPaths, change.Version, workLimit)
 		return StatusOK
 	}
 	for a.work < workLimit {
@@ -92,7 +77,6 @@ func (a *applier) applyPrune(change *Change) Status {
 			record := mustLoadRecord(a.effects.Writes, a.keys.allocation, state.Horizon)
 			a.work += keyWork + len(record.Encoded)
 			state.HorizonTime, state.PendingChunks = record.Time, record.extraChunkCount
-			a.indexWrites(record)
 			a.pruneChunk(record.firstChunk, options)
 		case state.Snapshots.EndedCount > 0:
 			a.pruneEndedPin(options)
@@ -105,16 +89,19 @@ func (a *applier) applyPrune(change *Change) Status {
 
 // pruneChunk releases or keeps the files that the version at the horizon superseded at the paths of an encoded pathChunk.
 func (a *applier) pruneChunk(encoded []byte, options *PruneOptions) {
-	for _, path := range decodeChunk(encoded) {
+	if encoded == nil {
+		return
+	}
+	var chunk pathChunk
+	decodeStored(encoded, &chunk)
+	for _, path := range chunk {
 		a.expireOldFile(path, a.state.Horizon, options)
 	}
 }
 
 // expireOldFile releases or keeps the file that version superseded at path.
 func (a *applier) expireOldFile(path string, version uint64, options *PruneOptions) {
-	if options.Pins.hasFile(path, version) || options.KeepsReplaced && a.getValue(a.keys.makeFileKey(path)) != nil {
-		key := a.keys.makeOldFileKey(path, version)
-		a.ownExtents(key, decodeFile(a.effects.Writes.Get(key)))
+	if options.KeepsReplaced && a.getValue(a.keys.makeFileKey(path)) != nil {
 		a.keepFile(path, version)
 	} else {
 		a.releaseOldFile(path, version)
@@ -134,15 +121,11 @@ func (a *applier) releaseOldFile(path string, version uint64) {
 		a.failForAbsentKey("a file that version %d superseded", version)
 	}
 	if a.pinFile(path, version, file) {
-		a.ownExtents(key, file)
 		return
 	}
-	if !file.hasBorrowedExtents {
-		a.releaseExtents(file.Extents)
-	}
+	a.releaseExtents(file.Extents)
 	a.countRetainedBytes(-file.Size)
 	a.setValue(key, nil)
-	a.unindexWrite(path, file.Version)
 	a.keepTombstone(path, version)
 }
 

@@ -33,16 +33,6 @@ const (
 	QueryLocks
 	// QuerySnapshots lists the snapshots whose names start with Path, by StartAfter and Limit. It sets Snapshots.
 	QuerySnapshots
-	// QueryDiff lists the paths that start with Path and differ between Version and ToVersion, by StartAfter and Limit.
-	// It sets Differences and Position.
-	QueryDiff
-	// QueryPathVersions finds the versions in the log that changed the file at Path, or any below a Path that ends with a slash.
-	// It sets Versions and Position. Limit counts stored files.
-	QueryPathVersions
-	// QueryCopy sets File to one extent, of the copy that now has the content of the relocated Blob, or StatusNotFound.
-	QueryCopy
-
-	queryKindEnd
 )
 
 // Query is a read of the replicated state.
@@ -53,7 +43,6 @@ type Query struct {
 	// AtVersion selects Version instead of the current version.
 	AtVersion bool
 	Version   uint64
-	ToVersion uint64
 	// HasRange reduces File.Extents to those of Length bytes from Offset, unless the file is one inline blob.
 	// Otherwise each read of a small range would transfer up to MaxExtents from every member.
 	HasRange       bool
@@ -76,15 +65,12 @@ type Query struct {
 	Descending  bool
 	// WithSummaries extends Log to the pruned batches whose results are kept. Their operations have only an ID.
 	WithSummaries bool
-	// WithLocations adds Locations to the answer of any kind: all data allocations. Those with a weight take new blobs.
+	// WithLocations adds Locations to the answer of any kind: the data allocations that take new blobs.
 	WithLocations bool
-	// MayPin announces that the reader may pin the file, so that no prune releases it before the pin arrives.
-	MayPin bool
 	// Time is in Unix nanoseconds.
 	Time      int64
 	Upload    cluster.UniqueID
 	AfterPart uint32
-	Blob      cluster.UniqueID
 
 	FirstFileID, LastFileID uint64
 	// OldestVersion is not encoded. The member's node sets it to that of the sender's Rights.
@@ -96,7 +82,7 @@ func (q *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &q.Kind)
 	c.String(&q.Path)
 	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange, &q.WithExtents, &q.WithSummaries, &q.WithMarkers)
-	codeFlags(c, &q.WithLocations, &q.MayPin)
+	c.Bool(&q.WithLocations)
 	codec.Uint(c, &q.Version)
 	if q.HasRange {
 		codec.Int(c, &q.Offset)
@@ -112,12 +98,6 @@ func (q *Query) Code(c *codec.Codec) {
 	codec.Int(c, &q.Time)
 	q.Upload.Code(c)
 	codec.Uint(c, &q.AfterPart)
-	if q.Kind == QueryDiff {
-		codec.Uint(c, &q.ToVersion)
-	}
-	if q.Kind == QueryCopy {
-		q.Blob.Code(c)
-	}
 	if q.Kind == QueryLocks {
 		codec.Uint(c, &q.FirstFileID)
 		codec.Uint(c, &q.LastFileID)
@@ -126,7 +106,7 @@ func (q *Query) Code(c *codec.Codec) {
 
 // Validate checks the kind, the range and the lengths.
 func (q *Query) Validate() error {
-	if q.Kind < QueryFile || q.Kind >= queryKindEnd {
+	if q.Kind < QueryFile || q.Kind > QuerySnapshots {
 		return fmt.Errorf("unknown query kind %d", q.Kind)
 	}
 	if q.FirstFileID > q.LastFileID {
@@ -135,21 +115,17 @@ func (q *Query) Validate() error {
 	if q.Offset < 0 || q.Length < 0 {
 		return fmt.Errorf("range has offset %d and length %d", q.Offset, q.Length)
 	}
-	maxStartLength := MaxPathLength
-	if q.Kind == QueryPathVersions {
-		maxStartLength *= 3 // Its position is a key with an escaped path.
-	}
 	return cmp.Or(
 		validatePath(q.Path, q.Kind != QueryFile && q.Kind != QueryParts),
 		checkLimit("suffix length", len(q.FallbackSuffix), MaxPathLength),
 		checkLimit("delimiter length", len(q.Delimiter), MaxPathLength),
-		checkLimit("start path length", len(q.StartAfter), maxStartLength),
+		checkLimit("start path length", len(q.StartAfter), MaxPathLength),
 	)
 }
 
 // IsSinglePath reports whether the answer is small enough for every member to return it.
 func (q *Query) IsSinglePath() bool {
-	return q.Kind == QueryFile || q.Kind == QueryState || q.Kind == QueryVersionAtTime || q.Kind == QueryCopy
+	return q.Kind == QueryFile || q.Kind == QueryState || q.Kind == QueryVersionAtTime
 }
 
 // Entry is a file without its extents, or a common prefix.
@@ -225,10 +201,8 @@ type Answer struct {
 	Version uint64
 	// Deleted is set exactly if Status is StatusDeleted.
 	Deleted bool
-	// Truncated means that more entries follow. The page is then never empty, unless the query's kind sets Position.
+	// Truncated means that more entries follow. The page is then never empty.
 	Truncated bool
-	// Position is the StartAfter of the next page.
-	Position string
 
 	File         *File
 	State        *State
@@ -241,8 +215,6 @@ type Answer struct {
 	Locks        []Lock
 	Snapshots    []Snapshot
 	Locations    []Location
-	Differences  []Difference
-	Versions     []uint64
 }
 
 // Code implements codec.Value.
@@ -261,9 +233,6 @@ func (a *Answer) Code(c *codec.Codec) {
 	codec.Slice(c, &a.Locks, (*Lock).Code)
 	codec.Slice(c, &a.Snapshots, (*Snapshot).Code)
 	codec.Slice(c, &a.Locations, (*Location).Code)
-	c.String(&a.Position)
-	codec.Slice(c, &a.Differences, (*Difference).Code)
-	codec.Slice(c, &a.Versions, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
 }
 
 // GetInlineBlob returns the blob of a file that is exactly one blob of up to erasure.InlineLimit bytes.

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"slices"
 
@@ -30,8 +29,6 @@ type Reference struct {
 	Size                   int64
 	// Version is that of the write.
 	Version uint64
-	// isBorrowed means that no blob record counts the extents.
-	isBorrowed bool
 }
 
 // GetPath returns the path of the file, or that of the upload.
@@ -54,7 +51,6 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 	prefixes := [][]byte{keys.makeEscapedPrefix(kv.SpaceUpload, tagPart, ""), keys.makeFileKey(""), keys.makeOldFilePrefix("")}
 	return func(yield func(Reference) bool) {
 		first := slices.IndexFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(start, prefix) })
-		hasCopies := mayHaveCopies(reader, keys)
 		for kind := max(first, 0); kind < len(prefixes); kind++ {
 			lower := prefixes[kind]
 			if kind == first {
@@ -62,10 +58,7 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 			}
 			for key, value := range kv.ScanRange(reader, lower, kv.GetPrefixEnd(prefixes[kind])) {
 				file := decodeFile(value)
-				if hasCopies {
-					resolveCopies(reader, keys, file)
-				}
-				reference := Reference{Kind: kinds[kind], Key: key, Size: file.Size, Version: file.Version, isBorrowed: file.hasBorrowedExtents}
+				reference := Reference{Kind: kinds[kind], Key: key, Size: file.Size, Version: file.Version}
 				reference.Extents, reference.RemoteExtents = splitExtents(file.Extents)
 				if !yield(reference) {
 					return
@@ -78,12 +71,7 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 // HasReference reports whether the Reference with key exists and refers to blob.
 func HasReference(reader kv.Reader, key []byte, blob Blob) bool {
 	file := decodeFile(reader.Get(key))
-	if file == nil {
-		return false
-	}
-	record := loadBlobRecord(reader, keyBuilder{cluster.ParseAllocationKey(key[1:])}, blob.ID)
-	named, isFound := file.findBlob(cmp.Or(record.original, blob.ID))
-	return isFound && named.Size == blob.Size && record.location == blob.Location && record.hasFragments()
+	return file != nil && slices.ContainsFunc(file.Extents, func(extent Extent) bool { return extent.Blob == blob })
 }
 
 // GetSupersededExtents returns the local extents of the file that write retains as an earlier version, or nil for any other write.
@@ -91,11 +79,7 @@ func GetSupersededExtents(write kv.Mutation) []Extent {
 	if write.Value == nil || kv.Space(write.Key[0]) != kv.SpaceOld || write.Key[kv.PrefixLength] != tagOldFile {
 		return nil
 	}
-	file := decodeFile(write.Value)
-	if file.hasBorrowedExtents {
-		return nil // They are still current.
-	}
-	local, _ := splitExtents(file.Extents)
+	local, _ := splitExtents(decodeFile(write.Value).Extents)
 	return local
 }
 
@@ -114,11 +98,18 @@ func splitExtents(extents []Extent) (local, remote []Extent) {
 
 // IsBlobShared reports whether more than one extent refers to blob.
 func IsBlobShared(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
-	return loadBlobRecord(reader, keyBuilder{allocation}, blob).referenceCount > 1
+	return loadReferenceCount(reader, allocation, blob) > 1
 }
 
 // HasRecordedReferences reports whether a staged or shared blob is in use. An inline blob with one reference has no record.
 func HasRecordedReferences(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
-	record := loadBlobRecord(reader, keyBuilder{allocation}, blob)
-	return record != implicitBlobRecord && record.hasFragments()
+	return loadReferenceCount(reader, allocation, blob) > 0
+}
+
+func loadReferenceCount(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) uint64 {
+	var record blobRecord
+	if value := reader.Get(keyBuilder{allocation}.makeBlobKey(blob)); value != nil {
+		decodeStored(value, &record)
+	}
+	return record.referenceCount
 }

@@ -72,8 +72,6 @@ const (
 	StatusTooManySnapshots
 	// StatusReadOnly: Settings.ReadOnly refuses the change.
 	StatusReadOnly
-	// StatusMirrorTarget: the change needs ConditionMirror.
-	StatusMirrorTarget
 )
 
 var statusTexts = [...]string{
@@ -107,7 +105,6 @@ var statusTexts = [...]string{
 	StatusNotSnapshotOwner:  "only an admin key or the key that created the snapshot may delete it",
 	StatusTooManySnapshots:  fmt.Sprintf("allocation has reached the limit of %d snapshots", MaxSnapshots),
 	StatusReadOnly:          "allocation is read-only",
-	StatusMirrorTarget:      "allocation is the read-only target of a mirror",
 }
 
 func (s Status) String() string {
@@ -128,8 +125,6 @@ type Result struct {
 	Superseded bool
 	// PathAbsent is set with StatusConditionFailed if the condition's path has no file.
 	PathAbsent bool
-	// IsShortOfRoom asks the writer to send content from MinSpreadSize to data allocations.
-	IsShortOfRoom bool
 	// Index is that of the failed condition with StatusConditionFailed, else that of the failed change.
 	Index uint32
 	// FileCount is the number of files that were written, deleted or renamed.
@@ -163,7 +158,6 @@ func (r *Result) Code(c *codec.Codec) {
 	fields.CodeUint(1, &r.FileID)
 	fields.CodeUint(2, &r.ContentVersion)
 	fields.CodeFlag(5, &r.IsRepetition)
-	fields.CodeFlag(9, &r.IsShortOfRoom)
 	fields.CodeUint(20, &r.SnapshotVersion)
 	fields.End()
 	codec.Uint(c, &r.Status)

@@ -20,7 +20,6 @@ func (o *Operation) MayUseWholeReserve() bool {
 		case ChangeAbortUpload, ChangeAbortBlob, ChangeSettings, ChangePrune, ChangeDeleteAllocation:
 		case ChangeDeleteSnapshot, ChangeMaintainSnapshots:
 		case ChangeCorrectUsage, ChangeAddLocation, ChangeSealRange, ChangeFinishRelease, ChangeDeleteBlobs, ChangeCloseRange:
-		case ChangeSetDemand, ChangeRelocateBlob:
 		default:
 			return false
 		}

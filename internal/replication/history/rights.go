@@ -19,10 +19,9 @@ func (r Rights) Permits(operation *Operation) bool {
 	}
 	for index := range operation.Changes {
 		switch change := &operation.Changes[index]; change.Kind {
-		case ChangeSettings, ChangePrune, ChangeDeleteAllocation, ChangeSetMirror:
+		case ChangeSettings, ChangePrune, ChangeDeleteAllocation:
 			return false
-		case ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner, ChangeDeleteBlobs, ChangeCloseRange,
-			ChangeSetDemand, ChangeRelocateBlob:
+		case ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner, ChangeDeleteBlobs, ChangeCloseRange:
 			return false
 		case ChangeMaintainSnapshots, ChangeCreateSnapshot, ChangeDeleteSnapshot:
 			if !r.permitsSnapshotChange(change) {
@@ -34,7 +33,7 @@ func (r Rights) Permits(operation *Operation) bool {
 			}
 		}
 	}
-	return !operation.hasMirrorCondition()
+	return true
 }
 
 // permitsSnapshotChange lets a user create snapshots without a lock, and delete those of its own key.

@@ -103,7 +103,7 @@ func (a *applier) applyMaintainSnapshots(*Change) Status {
 // It deletes by count and not by age, so neither an outage nor a step of the clocks deletes more than one.
 func (a *applier) rotateSnapshots(period schedulePeriod, snapshots []Snapshot, keptCount int) {
 	start := time.Unix(0, a.verifiedTime).UTC().Truncate(period.length)
-	created := Snapshot{Name: period.prefix + start.Format(period.layout), Version: a.getConsistentVersion()}
+	created := Snapshot{Name: period.prefix + start.Format(period.layout), Version: a.state.Head.Version}
 	if a.getValue(a.keys.makeSnapshotKey(created.Name)) == nil {
 		a.addSnapshot(&created)
 		snapshots = append(snapshots, created)

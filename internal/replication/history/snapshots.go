@@ -100,8 +100,6 @@ type SnapshotState struct {
 	EndedCount uint64
 	// FileCount counts the earlier versions that only pins keep.
 	FileCount uint64
-	// WriteCount counts the keys of the write index.
-	WriteCount uint64
 	// HighestVersion is an upper bound of the pinned versions.
 	HighestVersion uint64
 	// FirstDeletionVersion is the lowest version that deleted a snapshot which is still pinned, or 0.
@@ -115,7 +113,6 @@ type SnapshotState struct {
 // Code implements codec.Value.
 func (s *SnapshotState) Code(c *codec.Codec) {
 	fields := c.BeginTagged()
-	fields.CodeUint(1, &s.WriteCount)
 	fields.End()
 	codec.Uint(c, &s.LastID)
 	codec.Uint(c, &s.Count)
@@ -143,7 +140,7 @@ func (a *applier) hasTimePassed(unixNanoseconds int64) bool { return unixNanosec
 func (a *applier) applyCreateSnapshot(change *Change) Status {
 	snapshot := *change.Snapshot
 	if snapshot.Version = change.Version; change.Version == CurrentVersion {
-		snapshot.Version = a.getConsistentVersion()
+		snapshot.Version = a.state.Head.Version
 	}
 	switch status := a.state.checkVersion(a.effects.Writes, a.keys, snapshot.Version); {
 	case status != StatusOK:

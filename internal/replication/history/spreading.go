@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,12 +60,6 @@ type SpreadState struct {
 	Owner cluster.AllocationID
 	// The counts are those of the keys with tagLocation, tagRange, tagOpenRange and tagQueue.
 	LocationCount, RangeCount, OpenRangeCount, QueuedCount int64
-	// CopyCount counts the referenced blobs that are relocated. RelocationVersion is the last version that relocated one.
-	CopyCount         int64
-	RelocationVersion uint64
-	// IsShortOfRoom is that of the last ChangeSetDemand. BusyTime is State.Time at the last one with IsBusy.
-	IsShortOfRoom bool
-	BusyTime      int64
 }
 
 // Code implements codec.Value.
@@ -76,10 +69,6 @@ func (s *SpreadState) Code(c *codec.Codec) {
 	codec.Int(c, &s.OpenRangeCount)
 	codec.Int(c, &s.QueuedCount)
 	s.Owner.Code(c)
-	codec.Int(c, &s.CopyCount)
-	codec.Uint(c, &s.RelocationVersion)
-	c.Bool(&s.IsShortOfRoom)
-	codec.Int(c, &s.BusyTime)
 }
 
 // IsDataAllocation reports whether the allocation has an owner.
@@ -115,8 +104,6 @@ type SpreadChange struct {
 	Blobs []cluster.UniqueID
 	// Weight is the Location.Weight of a ChangeAddLocation.
 	Weight uint8
-	// A ChangeSetDemand has only these.
-	IsShortOfRoom, IsBusy bool
 }
 
 // Code implements codec.Value.
@@ -125,7 +112,6 @@ func (s *SpreadChange) Code(c *codec.Codec) {
 	s.Peer.Code(c)
 	s.Range.Code(c)
 	codec.Uint(c, &s.Weight)
-	codeFlags(c, &s.IsShortOfRoom, &s.IsBusy)
 }
 
 // locationEncodedSize bounds an allocation ID in a block of tagged fields.
@@ -147,7 +133,7 @@ func (b *Blob) getEncodedSize() int {
 }
 
 func (s *SpreadChange) validate(kind ChangeKind) error {
-	if s == nil || (s.Peer == cluster.AllocationID{} && kind != ChangeSetDemand) {
+	if s == nil || s.Peer == (cluster.AllocationID{}) {
 		return errors.New("the other allocation's ID is zero")
 	}
 	needsRange := kind == ChangeReserveRange || kind == ChangeSealRange || kind == ChangeCloseRange
@@ -221,8 +207,5 @@ func checkSpreadCounts(reader kv.Reader, keys keyBuilder, s *SpreadState) error 
 			keyCount += countKeys(reader, keys.makeSpreadPrefix(tag))
 		}
 	}
-	return cmp.Or(
-		checkCount("locations, ranges and queued releases", keyCount, s.LocationCount+s.RangeCount+s.OpenRangeCount+s.QueuedCount),
-		checkCopyCounts(reader, keys, s.CopyCount),
-	)
+	return checkCount("locations, ranges and queued releases", keyCount, s.LocationCount+s.RangeCount+s.OpenRangeCount+s.QueuedCount)
 }

@@ -34,13 +34,6 @@ func (a *applier) applyAddLocation(change *Change) Status {
 	return StatusOK
 }
 
-func (a *applier) applySetDemand(change *Change) Status {
-	if a.state.Spread.IsShortOfRoom = change.Spread.IsShortOfRoom; change.Spread.IsBusy {
-		a.state.Spread.BusyTime = a.state.Time
-	}
-	return StatusOK
-}
-
 func (a *applier) applyReserveRange(change *Change) Status {
 	location, counters := change.Spread.Peer, change.Spread.Range
 	if a.getValue(a.keys.makeLocationKey(location)) == nil {
@@ -137,7 +130,7 @@ func listPublishedBlobs(reader kv.Reader, keys keyBuilder, location cluster.Allo
 	lower, upper := cluster.UniqueID{Origin: counters.First}, cluster.UniqueID{Origin: counters.getLast() + 1}
 	for key, value := range kv.ScanRange(reader, keys.makeBlobKey(lower), keys.makeBlobKey(upper)) {
 		var record blobRecord
-		if decodeStored(value, &record); record.hasFragments() && record.location == location {
+		if decodeStored(value, &record); record.referenceCount > 0 && record.location == location {
 			blobs = append(blobs, cluster.ParseUniqueKey(key[kv.PrefixLength:]))
 		}
 	}

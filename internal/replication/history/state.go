@@ -106,7 +106,6 @@ type State struct {
 	Usage                    Usage
 	Spread                   SpreadState
 	Snapshots                SnapshotState
-	Mirror                   MirrorState
 }
 
 // Code implements codec.Value.
@@ -123,7 +122,6 @@ func (s *State) Code(c *codec.Codec) {
 	fields.CodeField(13, s.Usage != Usage{}, func() { s.Usage.Code(c) })
 	fields.CodeField(14, s.Spread != SpreadState{}, func() { s.Spread.Code(c) })
 	fields.CodeField(20, s.Snapshots != SnapshotState{}, func() { s.Snapshots.Code(c) })
-	fields.CodeField(21, s.Mirror != MirrorState{}, func() { s.Mirror.Code(c) })
 	fields.End()
 	codec.Int(c, &s.Time)
 	c.Bool(&s.Deleted)

@@ -65,37 +65,26 @@ func (a *applier) keepTombstone(path string, version uint64) {
 	}
 }
 
-// sweepTombstones deletes the expired ones among a run of tombstones.
+// sweepTombstones deletes the expired ones among a run of tombstones. The parent's hash selects the run, so the sweep needs no cursor.
 // A wrong time can only raise State.TombstoneHorizon early, which refuses writes.
 func (a *applier) sweepTombstones() {
-	start := a.keys.makeTombstoneKey(string(a.state.Head.Hash[:]))
-	a.sweepKeys(a.keys.makeTombstonePrefix(), start, minSweptTombstones+2*a.newTombstoneCount, func(value []byte) (isExpired bool) {
-		var stored tombstone
-		decodeStored(value, &stored)
-		if isExpired = a.state.Time-stored.time > int64(TombstoneLifetime); isExpired {
-			a.state.TombstoneHorizon = max(a.state.TombstoneHorizon, stored.version)
-		}
-		return isExpired
-	})
-	a.newTombstoneCount = 0
-}
-
-// sweepKeys deletes the expired ones among remainingCount keys with prefix, in a cycle from start.
-// Callers derive start from the parent's hash, so a sweep needs no cursor.
-func (a *applier) sweepKeys(prefix, start []byte, remainingCount int, isExpired func(value []byte) bool) {
 	var expiredKeys [][]byte
+	remainingCount := minSweptTombstones + 2*a.newTombstoneCount
+	prefix, start := a.keys.makeTombstonePrefix(), a.keys.makeTombstoneKey(string(a.state.Head.Hash[:]))
 	for _, bounds := range [][2][]byte{{start, kv.GetPrefixEnd(prefix)}, {prefix, start}} {
 		for key, value := range kv.ScanRange(a.effects.Writes, bounds[0], bounds[1]) {
 			if remainingCount--; remainingCount < 0 {
 				break
 			}
-			if isExpired(value) {
+			var stored tombstone
+			if decodeStored(value, &stored); a.state.Time-stored.time > int64(TombstoneLifetime) {
 				expiredKeys = append(expiredKeys, bytes.Clone(key))
+				a.state.TombstoneHorizon = max(a.state.TombstoneHorizon, stored.version)
 			}
 		}
 	}
 	for _, key := range expiredKeys {
 		a.setValue(key, nil)
 	}
-	a.work += iteratorWork
+	a.newTombstoneCount, a.work = 0, a.work+iteratorWork
 }

@@ -73,7 +73,7 @@ func (n *Condition) validate() error {
 		return fmt.Errorf("unknown kind %d", n.Kind)
 	}
 	mayBeEmpty := n.Kind == ConditionAllocationVersion || n.Kind == ConditionPrefixAbsent || n.Kind == ConditionOtherPathsUnchanged
-	return validatePath(n.Path, mayBeEmpty || n.Kind == ConditionLease || n.Kind == ConditionMirror)
+	return validatePath(n.Path, mayBeEmpty || n.Kind == ConditionLease)
 }
 
 func (h *Change) validate() error {
@@ -125,9 +125,6 @@ func (h *Change) validateField(field fieldSet) error {
 	case fieldPieces:
 		return validatePieces(h.Pieces)
 	case fieldBlob:
-		if h.Kind == ChangeRelocateBlob {
-			return h.validateRelocation()
-		}
 		if h.Blob.IsInline() {
 			return fmt.Errorf("blob %s is inline", h.Blob)
 		}
@@ -138,8 +135,6 @@ func (h *Change) validateField(field fieldSet) error {
 		}
 	case fieldSnapshot:
 		return h.Snapshot.validate(h.Kind)
-	case fieldMirror:
-		return h.Mirror.validate()
 	case fieldSpread:
 		return h.Spread.validate(h.Kind)
 	case fieldSettings:

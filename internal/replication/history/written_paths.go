@@ -35,3 +35,11 @@ func (h *Change) ListWrittenPaths(yield func(string) bool) {
 		yield(h.Source)
 	}
 }
+
+// GetOnlyPath returns the path of an operation that concerns exactly one, and otherwise the empty string.
+func (o *Operation) GetOnlyPath() string {
+	if len(o.Changes) != 1 || o.Changes[0].Kind.IsPrefix() || o.Changes[0].Kind == ChangeRename {
+		return ""
+	}
+	return o.Changes[0].Path
+}

@@ -50,7 +50,7 @@ type unsentReply struct {
 
 // getStoredAcknowledgements returns what the member will have acknowledged once all its writes are synced.
 func (r *Replica) getStoredAcknowledgements() (stored wire.Acknowledgements, isVoting bool) {
-	head, committed := r.GetHead(), r.header.GetDecided().Version
+	head, committed := r.GetHead(), r.GetCommitted().Version
 	stored = wire.Acknowledgements{Accepted: head.Version, Certified: max(r.header.Certificate.Version, committed), Committed: committed}
 	// Each Accept and Certify stores a certificate, so its ballot is the highest that the member has acknowledged.
 	if limit := &r.replies.fastPath; limit.ballot == r.header.Certificate.Ballot && limit.head == head {
@@ -125,7 +125,7 @@ func (r *Replica) GetReplyLog(arrivedAt, age time.Duration) wire.ReplyLog {
 	if !t.isVoting {
 		return wire.ReplyLog{}
 	}
-	log := wire.ReplyLog{Entries: t.sent.CopyEntries(arrivedAt, age), Committed: r.header.GetDecided().Version}
+	log := wire.ReplyLog{Entries: t.sent.CopyEntries(arrivedAt, age), Committed: r.GetCommitted().Version}
 	if last := log.Entries[len(log.Entries)-1]; last.Acknowledgements != t.stored {
 		log.Entries = append(log.Entries, wire.TimelineEntry{Time: max(last.Time, time.Nanosecond), Acknowledgements: t.stored})
 	}
@@ -167,7 +167,7 @@ func (r *Replica) RecordAbandonment(abandonment *wire.Abandonment) {
 	if abandonment != nil && r.replies.abandonment.Ballot.IsBelow(abandonment.Ballot) {
 		r.replies.abandonment = *abandonment
 		if abandonment.Ballot == r.header.Certificate.Ballot {
-			r.replies.retractVersions(max(abandonment.Version, r.header.GetDecided().Version))
+			r.replies.retractVersions(max(abandonment.Version, r.GetCommitted().Version))
 		}
 	}
 }

@@ -14,7 +14,6 @@ type switchableStore struct{ kv.Store }
 
 // savepoint has what a method can change in memory, as of the replica's last write.
 type savepoint struct {
-	store    kv.Store
 	header   Header
 	tail     []tailEntry
 	fastPath fastPathLimit
@@ -29,7 +28,6 @@ func (r *Replica) TryCached(use func()) (isCached bool) {
 	r.store.Store, r.savepoint = store.GetCachedView(), savepoints.Get().(*savepoint)
 	r.updateSavepoint()
 	saved := r.savepoint
-	saved.store = store
 	isCached = kv.TryCached(use)
 	if !isCached {
 		r.header, r.tail, r.replies.fastPath = saved.header, slices.Clone(saved.tail), saved.fastPath
@@ -54,28 +52,23 @@ func (r *Replica) GetReader() kv.Reader { return r.store }
 // TryLoadReplica is LoadReplica without SetMembership, but returns nil instead of waiting for the disk.
 func TryLoadReplica(store kv.Store, allocation cluster.AllocationID, slot cluster.Slot) *Replica {
 	r := newReplica(store.GetCachedView(), allocation, slot)
-	r.longWorkHook = RefuseLongWork
 	if !kv.TryCached(r.loadState) {
 		return nil
 	}
-	r.store.Store, r.longWorkHook = store, nil
+	r.store.Store = store
 	return r
 }
 
 // Prefetch runs use on a copy of the replica, which needs no lock and stores nothing. So it caches what loading the replica and use read.
-// It ends before any long work.
 func Prefetch(store kv.Store, allocation cluster.AllocationID, membership Membership, use func(*Replica)) {
 	kv.RunDry(store, func(view kv.Store) {
 		r := newReplica(view, allocation, membership.Slot)
-		r.longWorkHook = RefuseLongWork
-		kv.TryCached(func() {
-			r.loadState()
-			// A replica of another slot is about to be erased.
-			if r.header.Slot == membership.Slot {
-				r.SetMembership(membership)
-				use(r)
-			}
-		})
+		r.loadState()
+		// A replica of another slot is about to be erased.
+		if r.header.Slot == membership.Slot {
+			r.SetMembership(membership)
+			use(r)
+		}
 	})
 }
 

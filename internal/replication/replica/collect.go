@@ -72,18 +72,3 @@ func (r *Replica) CollectDeleted(limit int) (isEmpty bool) {
 	r.writeTransaction(t)
 	return false
 }
-
-// Purge is Erase for a member. It first leaves a marker, because an empty replica would answer that the allocation has no files.
-func (r *Replica) Purge() {
-	r.store.Write([]kv.Mutation{{Key: makeCollectionKey(r.allocation, tagPurged), Value: []byte{1}}})
-	r.isPurged = true
-	r.Erase()
-}
-
-// IsPurged reports whether Purge has begun. The node must then use no other method.
-func (r *Replica) IsPurged() bool { return r.isPurged }
-
-// IsPurgeFinished reports whether Purge has deleted all other keys of the allocation.
-func IsPurgeFinished(reader kv.Reader, allocation cluster.AllocationID) bool {
-	return reader.Get(makeCollectionKey(allocation, tagPurged)) != nil && reader.Get(kv.MakeKey(kv.SpaceReplica, allocation, 0)) == nil
-}

@@ -11,7 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// ReadVotingState returns the state of the replica whose header is from reader. It must have no gap.
+// ReadVotingState returns the state of the replica whose header is from reader.
 func ReadVotingState(reader kv.Reader, allocation cluster.AllocationID, header *Header) wire.VotingState {
 	state := wire.VotingState{Committed: header.State.Head.Version, Certificate: header.Certificate, AdmittedEpoch: header.AdmittedEpoch}
 	state.Undone = header.undone
@@ -54,7 +54,7 @@ func (r *Replica) listUncommittedBlobs() (blobs []cluster.UniqueID) {
 // state after CopyCommitted: only the batches that are above the committed history and extend it remain.
 func (r *Replica) InstallVotingState(state *wire.VotingState, fragments map[wire.FragmentAddress][]byte) error {
 	committed := r.GetCommitted()
-	if r.header.Installing || r.header.HasGap() || committed.Version < state.Committed {
+	if r.header.Installing || committed.Version < state.Committed {
 		return fmt.Errorf("allocation %v: history is not yet copied up to version %d", r.allocation, state.Committed)
 	}
 	batches := make([]*history.SealedBatch, len(state.Tail))

@@ -8,7 +8,7 @@ import (
 // exceedsTailLimit reports whether too much would be tentative once batches, which fit the history, are stored and decided is committed.
 func (r *Replica) exceedsTailLimit(batches []*history.SealedBatch, decided history.Head) bool {
 	batchCount, byteCount := 0, 0
-	for version, first := batches[len(batches)-1].Version, batches[0].Version; version > r.header.GetDecided().Version; version-- {
+	for version, first := batches[len(batches)-1].Version, batches[0].Version; version > r.GetCommitted().Version; version-- {
 		var batch *history.SealedBatch
 		if version >= first {
 			batch = batches[version-first]

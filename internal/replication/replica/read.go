@@ -15,7 +15,7 @@ const historyPageBytes = 256 << 10
 // BeginRead reports the committed version, and the tentative batches that would change the answer.
 // The caller first handles Decided, and may wait for Read.GetAwaitedVersion before FinishRead.
 func (r *Replica) BeginRead(request *wire.Read) *wire.ReadReply {
-	reply := &wire.ReadReply{Promised: r.header.Promised, Committed: r.header.GetDecided().Version}
+	reply := &wire.ReadReply{Promised: r.header.Promised, Committed: r.GetCommitted().Version}
 	switch {
 	case request.Query.Validate() != nil:
 		reply.Status = wire.StatusInvalid
@@ -25,7 +25,7 @@ func (r *Replica) BeginRead(request *wire.Read) *wire.ReadReply {
 		reply.Status = wire.StatusNotReady
 	default:
 		for i := range r.tail {
-			if entry := &r.tail[i]; request.WithCurrentVersion || r.header.HasGap() || entry.effects.Affects(&request.Query) {
+			if entry := &r.tail[i]; request.WithCurrentVersion || entry.effects.Affects(&request.Query) {
 				reply.Tentative = append(reply.Tentative, wire.TentativeBatch{Head: entry.batch.GetHead(), Witnesses: entry.batch.Witnesses})
 			}
 		}
@@ -46,9 +46,6 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 	}
 	reply.Answer = codec.Encode(answer)
 	blob, inline := answer.GetInlineBlob()
-	if !inline && request.WithStripe {
-		r.addStripe(request, answer.MakeStripeRange(), reply)
-	}
 	if !inline || !request.WithFragment {
 		return nil
 	}
@@ -71,12 +68,12 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 
 // beginAnswer sets the fields of reply other than the answer, and reports whether it needs one.
 func (r *Replica) beginAnswer(request *wire.Read, reply *wire.ReadReply) bool {
-	if reply.Status == wire.StatusOK && (r.header.Installing || r.isTruncated || r.header.GetDecided().Version < reply.Committed) {
+	if reply.Status == wire.StatusOK && (r.header.Installing || r.isTruncated || r.GetCommitted().Version < reply.Committed) {
 		reply.Status = wire.StatusNotReady
 	}
 	reply.AnswerVersion = r.GetCommitted().Version
 	// A member that lags behind the sender's grant still votes, but its state has files that the sender may not see.
-	if reply.Status != wire.StatusOK || !request.WithAnswer || reply.AnswerVersion < request.Query.OldestVersion || r.header.HasGap() {
+	if reply.Status != wire.StatusOK || !request.WithAnswer || reply.AnswerVersion < request.Query.OldestVersion {
 		return false
 	}
 	return true
@@ -130,28 +127,6 @@ func (r *Replica) FetchHistory(request *wire.FetchHistory) *wire.FetchHistoryRep
 		}
 	}
 	return reply
-}
-
-// HasLockedSnapshot includes the tentative batches and those above a gap, because one of them may be acknowledged.
-// It requires a replica for which Inspect returns StatusOK.
-func (r *Replica) HasLockedSnapshot(unixNanoseconds int64) bool {
-	lockedUntil := r.header.State.Snapshots.LockedUntil
-	for _, entry := range r.tail {
-		if entry.effects != nil {
-			lockedUntil = max(lockedUntil, entry.effects.State.Snapshots.LockedUntil)
-		}
-	}
-	// These batches are not evaluated, so a lock counts even if its operation would be refused.
-	for version, endVersion := r.getSuffixVersions(); version < endVersion; version++ {
-		for _, operation := range r.loadBatch(version).Operations {
-			for _, change := range operation.Changes {
-				if change.Kind == history.ChangeCreateSnapshot && change.Snapshot != nil {
-					lockedUntil = max(lockedUntil, change.Snapshot.LockedUntil)
-				}
-			}
-		}
-	}
-	return lockedUntil > unixNanoseconds
 }
 
 // Inspect summarizes the replica.

@@ -37,7 +37,6 @@ type Header struct {
 	// above State's version replaces them. The replica answers nothing meanwhile.
 	Installing bool
 	undone     []wire.UndoneBatch
-	Suffix     Suffix
 }
 
 // Code implements codec.Value.
@@ -51,9 +50,6 @@ func (h *Header) Code(c *codec.Codec) {
 	codec.Uint(c, &h.MissingFragments)
 	c.Bool(&h.Installing)
 	codec.Slice(c, &h.undone, (*wire.UndoneBatch).Code)
-	if c.HasTrailingFields(h.HasGap()) {
-		h.Suffix.Code(c)
-	}
 }
 
 // IsVoting reports whether a member that joined at joinEpoch may vote on the allocation.
@@ -83,11 +79,8 @@ type Replica struct {
 	replies      replyTracker
 	// isTruncated is not stored. See SetTruncated.
 	isTruncated bool
-	isPurged    bool
 	// savepoint is set within TryCached.
 	savepoint *savepoint
-	// longWorkHook may be nil.
-	longWorkHook func()
 }
 
 // LoadReplica reads a replica from store. One that was never written is empty.
@@ -119,23 +112,18 @@ func (r *Replica) loadHeader() {
 
 func (r *Replica) loadState() {
 	r.loadHeader()
-	r.isPurged = r.GetCommitted().Version == 0 && r.store.Get(makeCollectionKey(r.allocation, tagPurged)) != nil
 	for _, withoutFragments := range r.header.TailWithoutFragments {
-		r.appendBatch(r.loadBatch(r.GetHead().Version + 1)).withoutFragments = withoutFragments
+		version := r.GetHead().Version + 1
+		record, found := history.LoadRecord(r.store, r.allocation, version)
+		if !found {
+			panic(fmt.Sprintf("allocation %v: tentative version %d has no record", r.allocation, version))
+		}
+		batch, err := history.ParseBatch(record.Encoded)
+		if err != nil {
+			panic(fmt.Sprintf("allocation %v: record of version %d: %v", r.allocation, version, err))
+		}
+		r.evaluateBatch(batch).withoutFragments = withoutFragments
 	}
-}
-
-// loadBatch reads a batch that the member has accepted, and has not committed.
-func (r *Replica) loadBatch(version uint64) *history.SealedBatch {
-	record, found := history.LoadRecord(r.store, r.allocation, version)
-	if !found {
-		panic(fmt.Sprintf("allocation %v: tentative version %d has no record", r.allocation, version))
-	}
-	batch, err := history.ParseBatch(record.Encoded)
-	if err != nil {
-		panic(fmt.Sprintf("allocation %v: record of version %d: %v", r.allocation, version, err))
-	}
-	return batch
 }
 
 // decodeStored decodes a value that this package wrote. The store has verified its checksum.
@@ -200,7 +188,7 @@ func (r *Replica) GetCommitted() history.Head { return r.header.State.Head }
 // GetHead returns the last batch, tentative or committed.
 func (r *Replica) GetHead() history.Head {
 	if len(r.tail) == 0 {
-		return r.header.GetDecided()
+		return r.GetCommitted()
 	}
 	return r.tail[len(r.tail)-1].batch.GetHead()
 }
@@ -232,9 +220,7 @@ func (r *Replica) storeCertificate(certificate wire.Certificate) {
 	}
 }
 
-func (r *Replica) isLowOnSpace() bool {
-	return r.store.GetSpaceLevel() != kv.SpaceAvailable || r.mustLeaveSpace()
-}
+func (r *Replica) isLowOnSpace() bool { return r.store.GetSpaceLevel() != kv.SpaceAvailable }
 
 // transaction collects the mutations of one atomic write.
 type transaction struct {
@@ -292,7 +278,7 @@ func (r *Replica) writeTransaction(t *transaction) {
 	r.appendHeader(t)
 	r.syncPosition = r.store.Write(t.mutations)
 	t.release()
-	if len(r.tail) > 0 && !r.header.HasGap() {
+	if len(r.tail) > 0 {
 		r.tail[0].effects.Writes.SetBase(r.store)
 	}
 	r.updateSavepoint()

@@ -10,7 +10,6 @@ import (
 // The last bytes of the keys in kv.SpaceCollection that belong to the replica.
 const (
 	tagEarlierSlots = 's'
-	tagPurged       = 'x'
 	// Only earlier releases wrote tagDivergence.
 	tagDivergence = 'd'
 )

@@ -48,7 +48,9 @@ func (r *Replica) extendTailWithinBudget(t *transaction, isRefusable bool, exten
 	header.undone = slices.Clone(header.undone)
 	extend()
 	for _, entry := range r.tail {
-		budget -= entry.countWrittenBytes()
+		for mutation := range entry.effects.Writes.ScanMutations {
+			budget -= int64(len(mutation.Key) + len(mutation.Value))
+		}
 	}
 	if budget < 0 {
 		r.header, r.tail, t.mutations = header, tail, t.mutations[:mutationCount]
@@ -57,16 +59,10 @@ func (r *Replica) extendTailWithinBudget(t *transaction, isRefusable bool, exten
 	return budget >= 0
 }
 
-func (e *tailEntry) countWrittenBytes() (byteCount int64) {
-	for mutation := range e.effects.Writes.ScanMutations {
-		byteCount += int64(len(mutation.Key) + len(mutation.Value))
-	}
-	return byteCount
-}
-
 // CheckPageFits returns an error for wire.ErrNoSpace unless the member has space for a page of the state transfer with state.
+// That of a deleted allocation always fits, because it frees all else.
 func (r *Replica) CheckPageFits(state *history.State, page *StateTransferPage) error {
-	if !IsBudgetLimited(r.store) {
+	if state.Deleted || !IsBudgetLimited(r.store) {
 		return nil
 	}
 	byteCount := page.CountChangedBytes(r.store)

@@ -16,9 +16,6 @@ import (
 // bulkWriteLength bounds the mutations of one write when all of a replica's keys change.
 const bulkWriteLength = 4096
 
-// maxDeletionBytes bounds the keys of one such write of deletions, so that it fits in the reserve of a small store.
-const maxDeletionBytes = 128 << 10
-
 // maxAdvanceLength bounds the batches that a state transfer applies at once, and holds in memory.
 const maxAdvanceLength = 4096
 
@@ -111,14 +108,6 @@ func (s *StateTransfer) Close() { s.base.Close() }
 // false if that is not needed or state is too old. The replica then answers
 // nothing until FinishStateTransfer, also across restarts, after which the node begins again.
 func (r *Replica) BeginStateTransfer(state history.State) bool {
-	if r.header.HasGap() && r.Commit(state.Head) {
-		// The batches above state are votes, so they stay.
-		isNeeded := state.Head.Version > r.GetCommitted().Version || (state.Head == r.GetCommitted() && (r.header.Installing || r.isTruncated))
-		if isNeeded {
-			r.replaceState(r.beginTransaction(), state)
-		}
-		return isNeeded
-	}
 	if r.header.Installing {
 		// The dropped tail may have been decided, up to the first state transfer's version.
 		if state.Head.Version < r.GetCommitted().Version {
@@ -135,10 +124,6 @@ func (r *Replica) BeginStateTransfer(state history.State) bool {
 func (r *Replica) beginInstallation(state history.State) {
 	t := r.beginTransaction()
 	r.dropTail(t)
-	r.replaceState(t, state)
-}
-
-func (r *Replica) replaceState(t *transaction, state history.State) {
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
 	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
 	// The records of missing blobs stay until FinishStateTransfer, because only they know the damaged fragments.
@@ -217,15 +202,10 @@ func (r *Replica) InstallStateTransferPage(page *StateTransferPage) error {
 			return fmt.Errorf("allocation %v: state transfer has the invalid entry %q", r.allocation, entry.Key)
 		}
 	}
-	firstVersion, endVersion := r.getSuffixVersions()
-	suffixStart, suffixEnd := history.MakeRecordKey(r.allocation, firstVersion), history.MakeRecordKey(r.allocation, endVersion)
-	isObsolete := func(key []byte) bool {
-		return page.lacksKey(key) && (bytes.Compare(key, suffixStart) < 0 || bytes.Compare(key, suffixEnd) >= 0)
-	}
 	for lower, upper := range page.listRanges(r.allocation) {
 		// CollectDeleted removes the other keys of a deleted allocation, after its fragments have freed space for that.
 		if !r.header.State.Deleted || kv.Space(lower[0]) == kv.SpaceHistory {
-			r.deleteKeyRange(lower, upper, isObsolete)
+			r.deleteKeyRange(lower, upper, page.lacksKey)
 		}
 	}
 	if changes := page.listChanges(r.store); len(changes) > 0 {
@@ -249,7 +229,23 @@ func (r *Replica) FinishStateTransfer() error {
 			named = append(named, blob)
 		}
 	}
-	r.deleteUnnamedFragments(isNamed)
+	// An undone batch at a committed version is either named or in conflict. A later one may still be kept.
+	r.header.undone = slices.DeleteFunc(r.header.undone, func(u wire.UndoneBatch) bool { return u.Head.Version <= r.GetCommitted().Version })
+	isRetained := map[cluster.UniqueID]bool{}
+	for _, undone := range r.header.undone {
+		for _, blob := range undone.Blobs {
+			isRetained[blob] = true
+		}
+	}
+	r.deleteKeys(kv.SpaceStaged, func(key []byte) bool {
+		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
+		isRetained[blob] = true
+		return isNamed[blob]
+	})
+	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
+		_, address := ParseFragmentKey(key)
+		return (!isNamed[address.Blob] || erasure.IsExtraSlot(address.Slot)) && !isRetained[address.Blob]
+	})
 	damagedStripes := map[cluster.UniqueID][]uint32{}
 	for missing := range ScanMissingBlobs(r.store, r.allocation, cluster.UniqueID{}) {
 		if len(missing.DamagedStripes) > 0 {
@@ -268,40 +264,7 @@ func (r *Replica) FinishStateTransfer() error {
 	}
 	r.header.Installing = false
 	r.writeTransaction(r.beginTransaction())
-	return r.CloseGap()
-}
-
-// FreeDeletedContent deletes the fragments before FinishStateTransfer would, if the state that is being installed is deleted.
-func (r *Replica) FreeDeletedContent() {
-	if r.header.Installing && r.header.State.Deleted {
-		r.deleteUnnamedFragments(nil)
-	}
-}
-
-// deleteUnnamedFragments keeps those of the state transfer's blobs, of staged blobs, and of batches that may yet be committed.
-func (r *Replica) deleteUnnamedFragments(isNamed map[cluster.UniqueID]bool) {
-	// An undone batch at a committed version is either named or in conflict. A later one may still be kept.
-	r.header.undone = slices.DeleteFunc(r.header.undone, func(u wire.UndoneBatch) bool { return u.Head.Version <= r.GetCommitted().Version })
-	isRetained := map[cluster.UniqueID]bool{}
-	for _, undone := range r.header.undone {
-		for _, blob := range undone.Blobs {
-			isRetained[blob] = true
-		}
-	}
-	for version, endVersion := r.getSuffixVersions(); version < endVersion; version++ {
-		for _, blob := range r.loadBatch(version).InlineBlobs {
-			isRetained[blob.ID] = true
-		}
-	}
-	r.deleteKeys(kv.SpaceStaged, func(key []byte) bool {
-		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
-		isRetained[blob] = true
-		return isNamed[blob]
-	})
-	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
-		_, address := ParseFragmentKey(key)
-		return (!isNamed[address.Blob] || erasure.IsExtraSlot(address.Slot)) && !isRetained[address.Blob]
-	})
+	return nil
 }
 
 // Erase deletes the replica, promise included. It is for a node that has left the slot.
@@ -333,12 +296,11 @@ func (r *Replica) deleteKeyRange(lower, upper []byte, matches func(key []byte) b
 	}
 	for {
 		var mutations []kv.Mutation
-		byteCount := 0
 		for key := range kv.ScanRange(r.store, lower, upper) {
 			if matches(key) {
-				mutations, byteCount = append(mutations, kv.Mutation{Key: bytes.Clone(key)}), byteCount+len(key)
+				mutations = append(mutations, kv.Mutation{Key: bytes.Clone(key)})
 			}
-			if len(mutations) == bulkWriteLength || byteCount >= maxDeletionBytes {
+			if len(mutations) == bulkWriteLength {
 				break
 			}
 		}

@@ -8,15 +8,10 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// maxLookupCount lookups are cheaper than an iterator, which also reads the disk for keys that are in memory.
-const maxLookupCount = wire.MaxAcceptStripes
-
 // StripeInventory is a replica's fragments at one instant. It is read without the replica's lock.
 type StripeInventory struct {
-	source   kv.Store
-	snapshot kv.Reader
-	// Close releases the inventory.
-	Close      func()
+	source     kv.Store
+	snapshot   kv.Snapshot
 	allocation cluster.AllocationID
 	slot       cluster.Slot
 	committed  uint64
@@ -36,32 +31,15 @@ func (r *Replica) OpenInventory(source kv.Store) *StripeInventory {
 		// The replica was loaded again, and its writes from before may not be synced yet.
 		r.writeTransaction(r.beginTransaction())
 	}
-	snapshot := source.NewSnapshot()
-	inventory := r.newInventory(snapshot)
-	inventory.source, inventory.Close = source, snapshot.Close
-	return inventory
-}
-
-// AnswerChecks returns wire.AcceptReply.Checks. The reply to that Accept waits for the sync of all that it reports.
-func (r *Replica) AnswerChecks(checks []wire.CheckStripes) (replies []wire.CheckStripesReply) {
-	for _, check := range checks {
-		var reply wire.CheckStripesReply
-		// The history of a spread allocation also names content of other groups.
-		if check.VerifiesChecksums = false; len(check.Ranges) > 0 || r.header.State.Spread.LocationCount == 0 {
-			reply = *r.newInventory(r.store).CheckStripes(&check)
-		}
-		replies = append(replies, reply)
-	}
-	return replies
-}
-
-func (r *Replica) newInventory(snapshot kv.Reader) *StripeInventory {
 	return &StripeInventory{
-		snapshot: snapshot, allocation: r.allocation, slot: r.header.Slot, committed: r.GetCommitted().Version,
+		source: source, snapshot: source.NewSnapshot(), allocation: r.allocation, slot: r.header.Slot, committed: r.GetCommitted().Version,
 		isDataAllocation: r.header.State.IsDataAllocation(),
 		isComplete:       r.header.MissingFragments == 0 && !r.isTruncated, isDeleted: r.header.State.Deleted, SyncPosition: r.syncPosition,
 	}
 }
+
+// Close releases the inventory.
+func (i *StripeInventory) Close() { i.snapshot.Close() }
 
 // CheckStripes reads only the index, except for a verification.
 //
@@ -100,20 +78,13 @@ func (i *StripeInventory) markStoredStripes(reply *wire.CheckStripesReply, first
 	if !i.isComplete {
 		missing = LoadMissingBlob(i.snapshot, i.allocation, stripes.Blob.ID)
 	}
-	markStored := func(address wire.FragmentAddress) {
-		if address.Slot == i.slot && !missing.IsDamaged(address.Stripe) {
-			reply.MarkHeld(firstItem + int(address.Stripe-stripes.First))
-			heldCount++
+	if stripes.Count == 1 {
+		// A lookup is much cheaper than an iterator.
+		if i.snapshot.Get(lower) == nil || missing.IsDamaged(stripes.First) {
+			return 0
 		}
-	}
-	if stripes.Count <= maxLookupCount {
-		for offset := range stripes.Count {
-			address := wire.FragmentAddress{Blob: stripes.Blob.ID, Stripe: stripes.First + offset, Slot: i.slot}
-			if i.snapshot.Get(MakeFragmentKey(i.allocation, address)) != nil {
-				markStored(address)
-			}
-		}
-		return heldCount
+		reply.MarkHeld(firstItem)
+		return 1
 	}
 	for key := range kv.ScanRange(i.snapshot, lower, kv.GetPrefixEnd(makeBlobKey(kv.SpaceFragment, i.allocation, stripes.Blob.ID))) {
 		_, address := ParseFragmentKey(key)
@@ -121,7 +92,10 @@ func (i *StripeInventory) markStoredStripes(reply *wire.CheckStripesReply, first
 		if offset >= stripes.Count {
 			break
 		}
-		markStored(address)
+		if address.Slot == i.slot && !missing.IsDamaged(address.Stripe) {
+			reply.MarkHeld(firstItem + int(offset))
+			heldCount++
+		}
 	}
 	return heldCount
 }

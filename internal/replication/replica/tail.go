@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -13,17 +12,15 @@ import (
 
 // tailEntry is a tentative batch. Undoing it is dropping its overlay.
 type tailEntry struct {
-	batch *history.SealedBatch
-	// effects is nil while the replica has a gap.
+	batch   *history.SealedBatch
 	effects *history.Effects
 	// withoutFragments is durable proof that a certificate covered the batch.
 	withoutFragments bool
-	isLong           bool
 }
 
 // getTailEntry returns the tentative batch at version, or nil.
 func (r *Replica) getTailEntry(version uint64) *tailEntry {
-	committed := r.header.GetDecided().Version
+	committed := r.GetCommitted().Version
 	if version <= committed || version-committed > uint64(len(r.tail)) {
 		return nil
 	}
@@ -35,35 +32,22 @@ func (r *Replica) hasBatch(head history.Head) bool {
 	if entry := r.getTailEntry(head.Version); entry != nil {
 		return entry.batch.Hash == head.Hash
 	}
-	if committed := r.header.GetDecided(); head.Version >= committed.Version {
+	if committed := r.GetCommitted(); head.Version >= committed.Version {
 		return head == committed
 	}
 	record, found := history.LoadRecord(r.store, r.allocation, head.Version)
 	return found && record.GetHash() == head.Hash
 }
 
-// appendBatch appends batch, whose parent is the head, to the tail in memory.
-func (r *Replica) appendBatch(batch *history.SealedBatch) *tailEntry {
-	if !r.header.HasGap() {
-		return r.evaluateBatch(batch)
-	}
-	r.tail = append(r.tail, tailEntry{batch: batch})
-	return &r.tail[len(r.tail)-1]
-}
-
-// evaluateBatch is appendBatch for a replica without a gap.
+// evaluateBatch appends batch, whose parent is the head, to the tail in memory.
 func (r *Replica) evaluateBatch(batch *history.SealedBatch) *tailEntry {
-	isLong := isLongBatch(batch)
-	if isLong {
-		r.beginLongWork()
-	}
 	var reader kv.Reader = r.store
 	parent := r.header.State
 	if len(r.tail) > 0 {
 		last := r.tail[len(r.tail)-1].effects
 		reader, parent = last.Writes, last.State
 	}
-	r.tail = append(r.tail, tailEntry{batch: batch, effects: r.machine.Apply(reader, parent, batch), isLong: isLong})
+	r.tail = append(r.tail, tailEntry{batch: batch, effects: r.machine.Apply(reader, parent, batch)})
 	return &r.tail[len(r.tail)-1]
 }
 
@@ -96,12 +80,8 @@ func (r *Replica) mergeBatch(t *transaction, batch *history.SealedBatch) *tailEn
 		r.undoTail(t, batch.Version)
 		r.replies.retractVersions(batch.Version - 1)
 	}
-	entry := r.appendBatch(batch)
-	if r.header.HasGap() {
-		t.setKey(history.MakeRecordKey(r.allocation, batch.Version), codec.Encode(&history.Record{Encoded: batch.Encoded}))
-	} else {
-		t.mutations = append(t.mutations, entry.effects.Record)
-	}
+	entry := r.evaluateBatch(batch)
+	t.mutations = append(t.mutations, entry.effects.Record)
 	entry.withoutFragments = len(batch.InlineBlobs) > 0
 	if i := slices.IndexFunc(r.header.undone, func(u wire.UndoneBatch) bool { return u.Head.Hash == batch.Hash }); i >= 0 {
 		entry.withoutFragments = len(r.header.undone[i].Blobs) < len(batch.InlineBlobs)
@@ -112,7 +92,7 @@ func (r *Replica) mergeBatch(t *transaction, batch *history.SealedBatch) *tailEn
 
 // undoTail removes the tentative batches from version on, and clips the certificate.
 func (r *Replica) undoTail(t *transaction, version uint64) {
-	keptCount := int(version - r.header.GetDecided().Version - 1)
+	keptCount := int(version - r.GetCommitted().Version - 1)
 	for _, entry := range r.tail[keptCount:] {
 		undone := wire.UndoneBatch{Head: entry.batch.GetHead(), Parent: entry.batch.Parent}
 		if !entry.withoutFragments {
@@ -124,16 +104,15 @@ func (r *Replica) undoTail(t *transaction, version uint64) {
 		if len(undone.Blobs) > 0 || len(r.header.undone) < wire.MaxUndoneBatches/2 {
 			r.header.undone = append(r.header.undone, undone)
 		}
-		t.deleteKey(history.MakeRecordKey(r.allocation, entry.batch.Version))
+		t.deleteKey(entry.effects.Record.Key)
 	}
 	r.tail = slices.Delete(r.tail, keptCount, len(r.tail))
 	r.header.Certificate.Version = min(r.header.Certificate.Version, version-1)
 }
 
-// dropTail removes all uncommitted batches, although they may be decided. The reply log then no longer describes the history.
+// dropTail removes all tentative batches, although they may be decided. The reply log then no longer describes the history.
 func (r *Replica) dropTail(t *transaction) {
-	r.undoTail(t, r.header.GetDecided().Version+1)
-	r.header.Suffix = Suffix{}
+	r.undoTail(t, r.GetCommitted().Version+1)
 	r.replies.clearLog()
 }
 
@@ -143,22 +122,15 @@ func (r *Replica) commitTail(t *transaction, head history.Head) bool {
 	if entry := r.getTailEntry(head.Version); entry == nil || entry.batch.Hash != head.Hash {
 		return false
 	}
-	count := int(head.Version - r.header.GetDecided().Version)
-	if r.header.HasGap() {
-		r.header.Suffix.Decided = head
-	} else {
-		for i := range r.tail[:count] {
-			r.commitEntry(t, &r.tail[i])
-		}
+	count := int(head.Version - r.GetCommitted().Version)
+	for i := range r.tail[:count] {
+		r.commitEntry(t, &r.tail[i])
 	}
 	r.tail = slices.Delete(r.tail, 0, count)
 	return true
 }
 
 func (r *Replica) commitEntry(t *transaction, entry *tailEntry) {
-	if entry.isLong {
-		r.beginLongWork()
-	}
 	start, recordKey := len(t.mutations), entry.effects.Record.Key
 	t.mutations = entry.effects.Writes.AppendMutations(t.mutations)
 	// The record was stored when the batch was accepted.

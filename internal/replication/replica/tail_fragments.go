@@ -13,15 +13,12 @@ func (r *Replica) GetLastWrite() history.Head {
 			return entry.batch.GetHead()
 		}
 	}
-	return r.header.GetDecided()
+	return r.GetCommitted()
 }
 
 // HasAllFragments reports whether the member has its fragments of the committed history and of the tail.
 // It scans the keys of each staged blob that the tail names.
 func (r *Replica) HasAllFragments() bool {
-	if r.header.HasGap() {
-		return false
-	}
 	for _, entry := range r.tail {
 		if entry.withoutFragments {
 			return false

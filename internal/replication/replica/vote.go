@@ -31,7 +31,7 @@ func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
 			return reply
 		}
 	}
-	reply.Committed, reply.Certificate = r.header.GetDecided(), r.header.Certificate
+	reply.Committed, reply.Certificate = r.GetCommitted(), r.header.Certificate
 	for _, entry := range r.tail {
 		payload := wire.BatchPayload{Encoded: entry.batch.Encoded, WithoutFragments: entry.withoutFragments}
 		if !entry.withoutFragments {
@@ -61,22 +61,21 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 	if reply.Status == wire.StatusNotReady {
 		return reply
 	}
-	r.isolateLongCommit(request.Decided)
 	t := r.beginTransaction()
 	if reply.Status == wire.StatusOK {
-		reply.Status = r.checkAcceptAboveGap(request, batches)
+		reply.Status = r.checkAccept(request, batches)
 	}
 	if reply.Status == wire.StatusBehind {
 		reply.NeedsMember = slices.ContainsFunc(batches, func(batch *history.SealedBatch) bool { return r.isForbidden(request, batch) })
 	}
 	if reply.Status == wire.StatusOK {
 		reply.Outcomes = make([]history.Outcome, len(batches))
-		reply.Status = r.tryExtendTail(t, !r.header.HasGap() && r.isSubjectToBudget(request, batches), func() {
+		reply.Status = r.tryExtendTail(t, r.isSubjectToBudget(request, batches), func() {
 			for i, batch := range batches {
 				reply.Outcomes[i] = r.storeBatch(t, batch, &request.Batches[i])
 			}
 		})
-		if reply.Status != wire.StatusOK || r.isTruncated || r.header.HasGap() {
+		if reply.Status != wire.StatusOK || r.isTruncated {
 			reply.Outcomes = nil
 		}
 	}
@@ -90,7 +89,7 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 	if r.commitTail(t, request.Decided) || reply.Status != wire.StatusPreempted {
 		r.writeTransaction(t)
 	}
-	reply.Promised, reply.HasGap = r.header.Promised, r.header.HasGap()
+	reply.Promised = r.header.Promised
 	return reply
 }
 
@@ -106,9 +105,6 @@ func (r *Replica) parseAccept(request *wire.Accept) ([]*history.SealedBatch, boo
 			}
 		}
 		payload := &request.Batches[i]
-		if len(payload.Encoded) >= minLongBatchBytes {
-			r.beginLongWork()
-		}
 		batch, err := history.ParseBatch(payload.Encoded)
 		if err != nil || batch.Version == 0 || request.Ballot.IsBelow(batch.Ballot) ||
 			(i > 0 && batch.GetParent() != batches[i-1].GetHead()) || !r.areFragmentsValid(batch, payload, request.Certified) {
@@ -136,7 +132,7 @@ func verifyFragments(batch *history.SealedBatch, slot cluster.Slot, fragments []
 
 // checkAccept returns whether batches fit the history and the disk.
 func (r *Replica) checkAccept(request *wire.Accept, batches []*history.SealedBatch) wire.Status {
-	committed := r.header.GetDecided().Version
+	committed := r.GetCommitted().Version
 	for _, batch := range batches {
 		if batch.Version <= committed && !r.hasBatch(batch.GetHead()) {
 			return wire.StatusSuperseded
@@ -185,9 +181,6 @@ func (r *Replica) storeBatch(t *transaction, batch *history.SealedBatch, payload
 		record, _ := history.LoadRecord(r.store, r.allocation, batch.Version)
 		return record.Outcome
 	}
-	if batch.Version <= r.header.GetDecided().Version {
-		return history.Outcome{}
-	}
 	entry := r.mergeBatch(t, batch)
 	storeFragments := func(slot cluster.Slot, fragments [][]byte) {
 		for i, fragment := range fragments {
@@ -201,9 +194,6 @@ func (r *Replica) storeBatch(t *transaction, batch *history.SealedBatch, payload
 	storeFragments(r.header.Slot, payload.Fragments)
 	storeFragments(erasure.GetExtraSlot(r.header.Slot), payload.ExtraFragments)
 	entry.withoutFragments = entry.withoutFragments && len(payload.Fragments) == 0
-	if r.header.HasGap() {
-		return history.Outcome{}
-	}
 	return entry.effects.Outcome
 }
 
@@ -225,7 +215,7 @@ func (r *Replica) Certify(request *wire.Certify) *wire.AcceptReply {
 
 // Commit records a decision. It returns false if the member lacks the decided batch, and so must catch up.
 func (r *Replica) Commit(decided history.Head) bool {
-	if decided.Version <= r.header.GetDecided().Version {
+	if decided.Version <= r.GetCommitted().Version {
 		return true
 	}
 	t := r.beginTransaction()
@@ -255,20 +245,11 @@ func (r *Replica) CopyCommitted(encodedBatches [][]byte) error {
 			return fmt.Errorf("allocation %v: copied version %d does not extend committed version %d",
 				r.allocation, batch.Version, committed.Version)
 		}
-		if batch.Version <= r.header.GetDecided().Version {
-			if err := r.commitBelowTail(batch); err != nil {
-				return err
-			}
-			continue
-		}
-		if err := r.CloseGap(); err != nil {
-			return err
-		}
 		t := r.beginTransaction()
 		isRefusable := needsSpace(batch) && !r.hasBatch(batch.GetHead())
 		status := r.tryExtendTail(t, isRefusable, func() { r.mergeBatch(t, batch) })
 		if status != wire.StatusOK {
-			return r.makeEvaluationError(batch.Version, status)
+			return fmt.Errorf("apply version %d of allocation %v: %w", batch.Version, r.allocation, wire.GetReplyError(status, nil))
 		}
 		r.commitTail(t, batch.GetHead())
 		r.writeTransaction(t)

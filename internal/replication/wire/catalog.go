@@ -26,13 +26,3 @@ func (m *NameAllocation) Code(c *codec.Codec) {
 	codec.Int(c, &m.CreatedAt)
 	codec.Uint(c, &m.PredecessorSerial)
 }
-
-// AwaitPurge makes a member fetch the tombstone of a lost allocation from the controllers, without waiting for a heartbeat.
-// It is itself no evidence of a deletion. The reply is a StatusReply, with StatusOK once the member has purged its replica.
-type AwaitPurge struct{ Allocation cluster.AllocationID }
-
-// GetKind implements Request.
-func (*AwaitPurge) GetKind() Kind { return KindAwaitPurge }
-
-// Code implements codec.Value.
-func (m *AwaitPurge) Code(c *codec.Codec) { m.Allocation.Code(c) }

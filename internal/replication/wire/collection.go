@@ -23,8 +23,7 @@ func (m *CheckPrune) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Version)
 }
 
-// CheckPruneReply describes only durable state, apart from Pins.
-// It is zero for a member without a usable replica, or with another epoch.
+// CheckPruneReply describes only durable state. It is zero for a member without a usable replica, or with another epoch.
 type CheckPruneReply struct {
 	Committed uint64
 	// IsComplete means that the member has every fragment that its committed history names.
@@ -33,7 +32,6 @@ type CheckPruneReply struct {
 	LacksSpace bool
 	// MayLackKeys means that the replica is truncated, or not yet checked. The other fields are then unset.
 	MayLackKeys bool
-	Pins        PinReport
 }
 
 // Code implements codec.Value.
@@ -42,7 +40,6 @@ func (r *CheckPruneReply) Code(c *codec.Codec) {
 	c.Bool(&r.IsComplete)
 	c.Bool(&r.LacksSpace)
 	c.Bool(&r.MayLackKeys)
-	r.Pins.Code(c)
 }
 
 // CheckReleased asks which of Blobs the member has released. The sender's committed history names them, and ends with the batch that

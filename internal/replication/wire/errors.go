@@ -12,8 +12,6 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome of the write is unknown")
 	ErrPermission     = errors.New("permission denied")
 	ErrNoSpace        = errors.New("no space left")
-	// ErrPurged ends a read after a reply with StatusPurged.
-	ErrPurged = errors.New("allocation is deleted")
 	// ErrOverloaded refuses a write because a queue is full.
 	ErrOverloaded = fmt.Errorf("%w: too many writes are queued", ErrUnavailable)
 	// ErrUndecidable means that WriteQuorum members have answered Prepare, the others are unreachable, and the replies allow no verdict.

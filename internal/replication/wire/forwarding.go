@@ -60,7 +60,6 @@ type WriteRequest struct {
 	Operation          history.Operation
 	Payloads           [][]byte
 	ConfirmedEpoch     cluster.Epoch
-	AcceptChecks       AcceptChecks
 	BaseVersionFixed   bool
 	Timeout            time.Duration
 	Displaced          Home
@@ -83,7 +82,6 @@ func (m *WriteRequest) Code(c *codec.Codec) {
 	m.Operation.Code(c)
 	codec.LimitedSlice(c, &m.Payloads, uint64(len(m.Operation.Changes)), codeBytes)
 	codec.Uint(c, &m.ConfirmedEpoch)
-	m.AcceptChecks.Code(c)
 }
 
 // WriteHeader decodes only the start of a WriteRequest.
@@ -131,9 +129,6 @@ func CountBytes(values [][]byte) (byteCount int) {
 // ErrVersionBehind refuses a write, before any member sees it, because its KnownVersion may be stale.
 var ErrVersionBehind = errors.New("known version is far behind")
 
-// ErrClockUnknown refuses a write, before any member sees it, because its SentBefore is no time of this run of the home.
-var ErrClockUnknown = errors.New("write is not dated by the clock of its home")
-
 // writeErrors lists the errors of a WriteReply by code, starting at 1. Codes never change.
 // The first match counts, and the last element stands for any other error.
 var writeErrors = []error{
@@ -144,7 +139,6 @@ var writeErrors = []error{
 	ErrPermission,
 	ErrNoSpace,
 	ErrOverloaded,
-	ErrClockUnknown,
 	ErrUnavailable,
 }
 
@@ -165,8 +159,6 @@ type Attempt struct {
 	Holder Home
 	// HasUnresolvedCopy means that members may hold a copy of the operation that Result does not describe.
 	HasUnresolvedCopy bool
-	// IsConfirmed is the verdict on the AcceptChecks of an applied operation.
-	IsConfirmed bool
 }
 
 // WriteReply answers WriteRequest.
@@ -186,7 +178,6 @@ func (r *WriteReply) Code(c *codec.Codec) {
 	c.Bool(&r.IsCongested)
 	r.Holder.Code(c)
 	c.Bool(&r.HasUnresolvedCopy)
-	c.Bool(&r.IsConfirmed)
 	code := getErrorCode(r.Err)
 	codec.Uint(c, &code)
 	switch {

@@ -3,7 +3,6 @@ package wire
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/base/erasure"
 )
 
 // FragmentAddress names one fragment within an allocation.
@@ -21,30 +20,10 @@ func (a *FragmentAddress) Code(c *codec.Codec) {
 	codec.Uint(c, &a.Slot)
 }
 
-// PieceSelection asks for a partial fragment. The zero value selects the whole one, which a member may always send instead.
-type PieceSelection struct {
-	Pieces     erasure.PieceSet
-	StripeSize uint32
-}
-
-// SelectPieces returns the selection of pieces from a fragment of content.
-func SelectPieces(content *erasure.Range, pieces erasure.PieceSet) PieceSelection {
-	return PieceSelection{Pieces: pieces, StripeSize: uint32(content.StripeSize)}
-}
-
-// Code implements codec.Value.
-func (s *PieceSelection) Code(c *codec.Codec) {
-	codec.Uint(c, &s.Pieces)
-	codec.Uint(c, &s.StripeSize)
-}
-
 // FetchFragments reads fragments by address. Blobs are immutable, so any node that has them may answer.
 type FetchFragments struct {
 	Allocation cluster.AllocationID
 	Addresses  []FragmentAddress
-	Selection  PieceSelection
-	// IsSpare means that the sender still expects enough other replies. A node whose hard disk is busy answers StatusNotReady.
-	IsSpare bool
 }
 
 // GetKind implements Request.
@@ -57,8 +36,6 @@ func (m *FetchFragments) GetAllocation() cluster.AllocationID { return m.Allocat
 func (m *FetchFragments) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	codec.LimitedSlice(c, &m.Addresses, maxFetchAddresses, (*FragmentAddress).Code)
-	m.Selection.Code(c)
-	c.Bool(&m.IsSpare)
 }
 
 // FetchFragmentsReply has one element for each address: nil if the fragment is absent or damaged.

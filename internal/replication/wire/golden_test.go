@@ -23,8 +23,7 @@ var shouldUpdate = flag.Bool("update", false, "rewrite the golden bytes of wire.
 var localFields = []string{
 	"Accept.Rights.Author",
 	"Accept.Rights.IsUser", "Accept.Rights.OldestVersion", "AcceptReply.NeedsMember", "Query.OldestVersion", "FetchHistory.OldestVersion",
-	"Histories[].OldestVersion", "FetchFragmentsReply.Payload", "ReadReply.Payload",
-	"Fragments[].Payload", "Ranges[].IsCommitted", "Batch.IsTimeVerified",
+	"Histories[].OldestVersion", "FetchFragmentsReply.Payload", "Fragments[].Payload", "Ranges[].IsCommitted", "Batch.IsTimeVerified",
 }
 
 // listSamples returns one for each type of request and reply, and one for the content of ReadReply.Answer.

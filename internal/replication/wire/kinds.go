@@ -37,7 +37,6 @@ const (
 	KindFetchPageDigest    Kind = 39
 
 	KindReserveSpace Kind = 44
-	KindPinFiles     Kind = 47
 
 	KindListReplicas Kind = 48
 	KindListStaged   Kind = 49
@@ -46,11 +45,9 @@ const (
 	KindCheckStaging   Kind = 57
 	KindReportLowSpace Kind = 58
 	KindCheckReleased  Kind = 59
-	KindAwaitPurge     Kind = 60
 
 	KindWrite Kind = 64
 	KindProbe Kind = 65
-	KindWatch Kind = 70
 )
 
 // messages is the table of all requests between processes. The row of an unknown kind is zero.
@@ -86,7 +83,6 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindFetchPageDigest: describe[FetchPageDigest, FetchDigestReply]("fetch_page_digest", ServiceRepair, AccessNode, CategoryUnmeasured),
 
 	KindReserveSpace: describe[ReserveSpace, StatusReply]("reserve_space", ServiceReplica, AccessWrite, CategoryUnmeasured),
-	KindPinFiles:     describe[PinFiles, StatusReply]("pin_files", ServiceReplica, AccessRead, CategoryUnmeasured),
 
 	KindListReplicas: describe[ListReplicas, ListReplicasReply]("list_replicas", ServiceHandover, AccessNode, CategoryUnmeasured),
 	KindListStaged:   describe[ListStaged, ListStagedReply]("list_staged", ServiceHandover, AccessNode, CategoryUnmeasured),
@@ -95,9 +91,7 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindCheckReleased:  describe[CheckReleased, CheckReleased]("check_released", ServiceCollection, AccessNode, CategoryUnmeasured),
 	KindCheckStaging:   describe[CheckStaging, CheckStaging]("check_staging", ServiceCollection, AccessNode, CategoryUnmeasured),
 	KindReportLowSpace: describe[ReportLowSpace, StatusReply]("report_low_space", ServiceCollection, AccessNode, CategoryUnmeasured),
-	KindAwaitPurge:     describe[AwaitPurge, StatusReply]("await_purge", ServiceCatalog, AccessWrite, CategoryUnmeasured),
 
 	KindWrite: describe[WriteRequest, WriteReply]("write", ServiceHome, AccessWrite, CategoryForward),
 	KindProbe: describe[Probe, HomeState]("probe", ServiceHome, AccessAny, CategoryForward),
-	KindWatch: describe[Watch, WatchReply]("watch", ServiceHome, AccessRead, CategoryUnmeasured),
 }

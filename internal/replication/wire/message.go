@@ -107,14 +107,6 @@ func (m *Message) MakeRefusal(status Status) codec.Value {
 	return reply
 }
 
-// GetReplyStatus returns StatusOK for a reply without a Status.
-func GetReplyStatus(reply codec.Value) (status Status) {
-	if fields := reflect.Indirect(reflect.ValueOf(reply)); fields.Kind() == reflect.Struct && fields.NumField() > 0 {
-		status, _ = reflect.TypeAssert[Status](fields.Field(0))
-	}
-	return status
-}
-
 // DecodeRequest returns the request that arrived on a connection of version, or nil and codec.ErrMalformed.
 func DecodeRequest(kind Kind, payload []byte, version Version) (Request, error) {
 	if messages[kind].Service == ServiceNone {

@@ -16,24 +16,17 @@ type Read struct {
 	Decided *history.Head
 	// MinVersion delays the answer, for a bounded time, until the member has committed that version. See GetAwaitedVersion.
 	MinVersion uint64
-	// IsLongPoll extends that time to LongPollDuration.
-	IsLongPoll bool
 	// WithCurrentVersion makes every tentative batch count as one that changes the answer.
 	WithCurrentVersion bool
 	WithAnswer         bool
 	// WithFragment asks for the fragment of a file that is one inline blob, unless that blob is CachedBlob.
 	WithFragment bool
 	CachedBlob   cluster.UniqueID
-	// WithStripe asks for the member's pieces of history.Answer.MakeStripeRange. The sender expects none from the Avoided members.
-	WithStripe bool
-	Avoided    cluster.SlotSet
 	// WithLog asks for ReadReply.Log, back to LogAge.
 	WithLog bool
 	LogAge  time.Duration
 	// Timeout, unless 0, is the sender's remaining time. A member whose disk has not begun the read by then answers StatusNotReady.
 	Timeout time.Duration
-	// ID is equal in all requests of one read, and relates the members' records in the audit log.
-	ID uint32
 }
 
 // GetKind implements Request.
@@ -48,17 +41,13 @@ func (m *Read) Code(c *codec.Codec) {
 	m.Query.Code(c)
 	codec.Optional(c, &m.Decided, (*history.Head).Code)
 	codec.Uint(c, &m.MinVersion)
-	c.Bool(&m.IsLongPoll)
 	c.Bool(&m.WithCurrentVersion)
 	c.Bool(&m.WithAnswer)
 	c.Bool(&m.WithFragment)
 	m.CachedBlob.Code(c)
-	c.Bool(&m.WithStripe)
-	codec.Uint(c, &m.Avoided)
 	c.Bool(&m.WithLog)
 	codec.Int(c, &m.LogAge)
 	codec.Int(c, &m.Timeout)
-	codec.Uint(c, &m.ID)
 }
 
 // GetAwaitedVersion returns the version that a member should commit before it finishes reply.
@@ -98,17 +87,12 @@ type ReadReply struct {
 	AnswerVersion uint64
 	// Answer is an encoded history.Answer at AnswerVersion. The reader decodes only the one that it uses.
 	Answer []byte
-	// Blob is that of an inline Fragment, or the request's CachedBlob if the answer names it.
+	// Blob is that of Fragment, or the request's CachedBlob if the answer names it.
 	Blob     cluster.UniqueID
 	Fragment []byte
 	// Log is set by the member's node.
 	Log *ReplyLog
-	// Payload is not encoded.
-	Payload []byte
 }
-
-// SetPayload implements PayloadOwner.
-func (r *ReadReply) SetPayload(payload []byte) { r.Payload = payload }
 
 // Code implements codec.Value.
 func (r *ReadReply) Code(c *codec.Codec) {
@@ -194,8 +178,6 @@ type InspectReply struct {
 	Locations        []history.Location
 	// LowSpace means that the member may refuse the fragments that it lacks.
 	LowSpace bool
-	// IsLocked means that a committed or tentative batch has a snapshot whose lock lasts, by the member's clock.
-	IsLocked bool
 }
 
 // Code implements codec.Value.
@@ -208,5 +190,4 @@ func (r *InspectReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.MissingFragments)
 	codec.Slice(c, &r.Locations, (*history.Location).Code)
 	c.Bool(&r.LowSpace)
-	c.Bool(&r.IsLocked)
 }

@@ -85,8 +85,6 @@ func (m *Announce) Code(c *codec.Codec) {
 type FetchBatch struct {
 	Histories []FetchHistory
 	Fragments []FetchFragments
-	// DeadlinePercent is the share of one core at which the sender's rebuilds meet their deadlines.
-	DeadlinePercent uint8
 }
 
 // GetKind implements Request.
@@ -96,7 +94,6 @@ func (*FetchBatch) GetKind() Kind { return KindFetchBatch }
 func (m *FetchBatch) Code(c *codec.Codec) {
 	codec.LimitedSlice(c, &m.Histories, MaxBatchRequests, (*FetchHistory).Code)
 	codec.LimitedSlice(c, &m.Fragments, MaxBatchRequests, (*FetchFragments).Code)
-	codec.Uint(c, &m.DeadlinePercent)
 }
 
 // FetchBatchReply answers all of the request's Fragments, and a prefix of its Histories.
@@ -105,8 +102,6 @@ type FetchBatchReply struct {
 	HasClients bool
 	Histories  []FetchHistoryReply
 	Fragments  []FetchFragmentsReply
-	// UsesHardDisk means that a fragment came from a hard disk, so larger requests save seeks.
-	UsesHardDisk bool
 }
 
 // Code implements codec.Value.
@@ -114,7 +109,6 @@ func (r *FetchBatchReply) Code(c *codec.Codec) {
 	c.Bool(&r.HasClients)
 	codec.Slice(c, &r.Histories, (*FetchHistoryReply).Code)
 	codec.Slice(c, &r.Fragments, (*FetchFragmentsReply).Code)
-	c.Bool(&r.UsesHardDisk)
 }
 
 // CheckCounts returns codec.ErrMalformed unless r has a valid number of elements for request.

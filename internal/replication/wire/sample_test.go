@@ -60,7 +60,7 @@ func fillScalar(path string, value reflect.Value) {
 	switch {
 	case value.Kind() == reflect.Uint8 && strings.HasSuffix(path, ".Kind"):
 		value.SetUint(1)
-	case path == "CheckStripes.Ranges[].Count", strings.HasSuffix(path, "Checks[].Ranges[].Count"):
+	case path == "CheckStripes.Ranges[].Count":
 		value.SetUint(number % wire.MaxVerifiedStripes)
 	case value.CanUint():
 		value.SetUint(number)

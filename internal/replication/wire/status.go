@@ -34,14 +34,12 @@ const (
 	StatusBacklogged
 	// StatusHeld: the member hears from the reply's Holder, and has not raised its promise.
 	StatusHeld
-	// StatusPurged: the allocation is deleted and has no quorum, so the member has erased its replica.
-	StatusPurged
 )
 
 func (s Status) String() string {
 	names := [...]string{
 		"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready",
-		"permission denied", "no space", "invalid request", "too much uncommitted data", "held by another coordinator", "purged",
+		"permission denied", "no space", "invalid request", "too much uncommitted data", "held by another coordinator",
 	}
 	if int(s) < len(names) {
 		return names[s]

@@ -66,24 +66,6 @@ func (m *CheckStripes) Code(c *codec.Codec) {
 // MaxVerifiedStripes bounds the fragments that a member reads for one CheckStripes.
 const MaxVerifiedStripes = 64
 
-// An Accept has at most MaxAcceptChecks, each of at most MaxAcceptStripes. A member answers them under its replica's lock.
-const (
-	MaxAcceptChecks  = 256
-	MaxAcceptStripes = 64
-)
-
-// AcceptChecks selects the content of an operation that the replies to its Accept should confirm.
-type AcceptChecks struct {
-	// Staged is its blobs in the allocation's own group. Shared is all that the acknowledged history names.
-	Staged, Shared bool
-}
-
-// Code implements codec.Value.
-func (a *AcceptChecks) Code(c *codec.Codec) {
-	c.Bool(&a.Staged)
-	c.Bool(&a.Shared)
-}
-
 // CountItems returns the number of bits that the reply has.
 func (m *CheckStripes) CountItems() (itemCount uint64) {
 	for _, stripes := range m.Ranges {

@@ -127,10 +127,6 @@ type Accept struct {
 	// Recovery lets a node use its reserved space, because deletes wait for the recovery.
 	Recovery bool
 	Batches  []BatchPayload
-	// Checks are answered after the batches are stored. They verify no checksum, and commit nothing.
-	Checks []CheckStripes
-	// AllowsGap lets a member that lacks decided ancestors accept the batches, and evaluate them later.
-	AllowsGap bool
 	// Rights is not encoded. The member's node sets it to the sender's.
 	Rights history.Rights
 }
@@ -150,13 +146,7 @@ func (m *Accept) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Certified)
 	codec.Uint(c, &m.FastPathLimit)
 	c.Bool(&m.Recovery)
-	c.Bool(&m.AllowsGap)
 	codec.LimitedSlice(c, &m.Batches, maxAcceptBatches, (*BatchPayload).Code)
-	codec.LimitedSlice(c, &m.Checks, MaxAcceptChecks, func(check *CheckStripes, c *codec.Codec) {
-		if check.Code(c); check.CountItems() > MaxAcceptStripes {
-			c.Fail("%d stripes exceed the limit of %d", check.CountItems(), MaxAcceptStripes)
-		}
-	})
 }
 
 // Certify stores a certificate for the history up to Head.
@@ -184,20 +174,16 @@ type AcceptReply struct {
 	Status Status
 	// Promised is set with StatusPreempted and StatusSuperseded.
 	Promised cluster.Ballot
-	// Committed is the member's version with StatusBehind or HasGap.
+	// Committed is the member's version with StatusBehind.
 	Committed uint64
-	// HasGap means that the member has not evaluated the batches, and so has no Outcomes.
-	HasGap   bool
-	LowSpace bool
-	WallTime int64
+	LowSpace  bool
+	WallTime  int64
 	// RunID is set by the member's node.
 	RunID cluster.RunID
 	// Elapsed is the member's monotonic time when an Accept arrived.
 	Elapsed time.Duration
 	// Outcomes has one element for each batch of an Accept.
 	Outcomes []history.Outcome
-	// Checks answers those of an Accept with StatusOK.
-	Checks []CheckStripesReply
 	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
 	NeedsMember bool
 }
@@ -205,8 +191,7 @@ type AcceptReply struct {
 // Code implements codec.Value.
 func (r *AcceptReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
-	c.Bool(&r.HasGap)
-	if r.Status != StatusOK || r.HasGap {
+	if r.Status != StatusOK {
 		r.Promised.Code(c)
 		codec.Uint(c, &r.Committed)
 	}
@@ -215,7 +200,6 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 	r.RunID.Code(c)
 	codec.Int(c, &r.Elapsed)
 	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
-	codec.LimitedSlice(c, &r.Checks, MaxAcceptChecks, (*CheckStripesReply).Code)
 }
 
 // Commit announces a decision. It has no reply.

@@ -22,7 +22,7 @@ import (
 )
 
 // StartHTTPSGateway adds a gateway process that serves HTTPS until the test ends. Clients must trust certificateFile.
-func (c *Cluster) StartHTTPSGateway() (endpoint, certificateFile string, pid int) {
+func (c *Cluster) StartHTTPSGateway() (endpoint, certificateFile string) {
 	directory, port := c.t.TempDir(), ReservePorts(c.t, 2)
 	address, certificateFile := fmt.Sprint("127.0.0.1:", port), filepath.Join(directory, "certificate.pem")
 	WriteCertificate(c.t, certificateFile)
@@ -42,7 +42,7 @@ func (c *Cluster) StartHTTPSGateway() (endpoint, certificateFile string, pid int
 		connection, err := net.Dial("tcp", address)
 		return err == nil && connection.Close() == nil
 	}, ConvergenceTimeout, 10*time.Millisecond)
-	return "https://" + address, certificateFile, command.Process.Pid
+	return "https://" + address, certificateFile
 }
 
 // WriteCertificate writes a new self-signed certificate for 127.0.0.1 and its private key to one PEM file.

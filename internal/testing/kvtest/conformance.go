@@ -4,7 +4,6 @@ package kvtest
 import (
 	"encoding/binary"
 	"maps"
-	"slices"
 	"sync"
 	"testing"
 
@@ -52,18 +51,6 @@ func ApplyWrites(store kv.Store, model Model, generator *Generator, count int) (
 	return position
 }
 
-// RequireSpans checks reads of parts of the fragment at key.
-func RequireSpans(t *testing.T, store kv.Store, key, expected []byte) {
-	quarter, end := len(expected)/4, len(expected)
-	spans := func(yield func(int, int) bool) { _ = yield(1, quarter) && yield(3*quarter, end) }
-	actual, err := store.ReadFragmentSpans(key, spans)
-	require.NoError(t, err)
-	require.Equal(t, slices.Concat(expected[1:quarter], expected[3*quarter:]), actual)
-	end++
-	_, err = store.ReadFragmentSpans(key, spans)
-	require.ErrorIs(t, err, kv.ErrSpanExceedsFragment)
-}
-
 func testMatchesModel(t *testing.T, subject Subject) {
 	store, model, generator := subject.Store, Model{}, NewGenerator(1)
 	for range 1000 {
@@ -106,7 +93,6 @@ func testFragmentsAreCopied(t *testing.T, subject Subject) {
 		buffer, err = store.ReadFragment(key)
 		require.NoError(t, err)
 		require.Equal(t, expected, buffer)
-		RequireSpans(t, store, key, expected)
 		WaitForSync(store, position)
 	}
 

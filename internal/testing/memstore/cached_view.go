@@ -30,10 +30,6 @@ func (v *cachedView) ReadFragment(key []byte) ([]byte, error) {
 	return v.Store.ReadFragment(key)
 }
 
-func (v *cachedView) ReadFragmentSpans(key []byte, spans kv.Spans) ([]byte, error) {
-	return kv.CutSpans(v, key, spans)
-}
-
 func (v *cachedView) NewIterator(lower, upper []byte) kv.Iterator {
 	return &cachedIterator{v.Store.NewIterator(lower, upper), v.cache}
 }

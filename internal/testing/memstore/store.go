@@ -57,9 +57,6 @@ type syncWaiter struct {
 // Store is a deterministic kv.Store. It starts no goroutine:
 // callbacks run, in order of registration, inside AfterSync, Sync or SyncTo.
 type Store struct {
-	// HasBusyHardDisk makes the store report that all its fragments are on one.
-	HasBusyHardDisk bool
-
 	memoryReader // its mutex guards every field
 
 	mode            SyncMode
@@ -145,17 +142,6 @@ func (s *Store) ReadFragment(key []byte) ([]byte, error) {
 	}
 	return bytes.Clone(entry.value), nil
 }
-
-// ReadFragmentSpans implements kv.Store.
-func (s *Store) ReadFragmentSpans(key []byte, spans kv.Spans) ([]byte, error) {
-	return kv.CutSpans(s, key, spans)
-}
-
-// IsOnBulkDevice implements kv.Store.
-func (s *Store) IsOnBulkDevice([]byte) bool { return s.HasBusyHardDisk }
-
-// IsHardDiskBusy implements kv.HardDiskStore.
-func (s *Store) IsHardDiskBusy() bool { return s.HasBusyHardDisk }
 
 // NewSnapshot implements kv.Store.
 func (s *Store) NewSnapshot() kv.Snapshot {

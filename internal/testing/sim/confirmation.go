@@ -13,7 +13,6 @@ import (
 // The check of this file: a write with staged or shared content is acknowledged only if, for each stripe that it makes
 // current, W members of the committing epoch answered a request of the acknowledged attempt with "held". The content
 // comes from the decided history, and the answers from the members' messages, so neither depends on what the writer claims.
-// Those answers may follow the submission only for a write in place, and for stripes that W members of that epoch had acknowledged before.
 
 // stripeCheck is one CheckStripes that a process has sent.
 type stripeCheck struct {
@@ -21,8 +20,6 @@ type stripeCheck struct {
 	request wire.CheckStripes
 	// reply is nil unless the member has sent one with StatusOK.
 	reply *wire.CheckStripesReply
-	// isReceipt marks a Stage, which confirms nothing. isInAccept marks a check of an Accept.
-	isReceipt, isInAccept bool
 }
 
 // contentEvidence belongs to one write. It begins when the write's content is complete.
@@ -31,9 +28,7 @@ type contentEvidence struct {
 	// nextCheck is the index in origin.stripeChecks of the first request that counts for the next attempt.
 	nextCheck int
 	// checks were sent and answered between the start of the last attempt and the first message with its operation.
-	checks []stripeCheck
-	// receipts were answered before that message.
-	receipts     []stripeCheck
+	checks       []stripeCheck
 	attemptCount int
 	// extents are those that the write has made current, and epochs those of the batches with its decided copies.
 	extents []history.Extent
@@ -50,29 +45,6 @@ func (p *process) observeStripeCheck(member cluster.NodeID, request *wire.CheckS
 	return check
 }
 
-func (p *process) observeStage(member cluster.NodeID, request *wire.Stage) *stripeCheck {
-	ranges := []wire.StripeRange{{Blob: history.Blob{ID: request.Address.Blob}, First: request.Address.Stripe, Count: 1}}
-	check := p.observeStripeCheck(member, &wire.CheckStripes{Allocation: request.Allocation, Epoch: request.Epoch, Ranges: ranges})
-	check.isReceipt = true
-	return check
-}
-
-// observeAcceptChecks counts the checks of accept as requests of the origins of its operations.
-func (m *allocationModel) observeAcceptChecks(member cluster.NodeID, accept *wire.Accept) (checks []*stripeCheck) {
-	for _, request := range accept.Checks {
-		request.Epoch = accept.Ballot.Epoch
-		checks = append(checks, &stripeCheck{member: member, request: request, isInAccept: true})
-	}
-	for index := 0; index < len(accept.Batches) && len(checks) > 0; index++ {
-		for _, sent := range m.parseBatch(accept.Batches[index].Encoded).Operations {
-			if o := m.findOperation(&sent); o != nil && o.evidence != nil {
-				o.evidence.origin.stripeChecks = append(o.evidence.origin.stripeChecks, checks...)
-			}
-		}
-	}
-	return checks
-}
-
 // discardChecks makes only later requests count for the next attempt.
 func (e *contentEvidence) discardChecks() { e.nextCheck = len(e.origin.stripeChecks) }
 
@@ -83,12 +55,7 @@ func (m *allocationModel) observeCopy(p *process, copied *history.Operation) {
 		return
 	}
 	e := o.evidence
-	e.checks, e.receipts = m.listAnsweredChecks(e), nil
-	for _, check := range p.stripeChecks {
-		if check.isReceipt && check.reply != nil {
-			e.receipts = append(e.receipts, *check)
-		}
-	}
+	e.checks = m.listAnsweredChecks(e)
 	e.discardChecks()
 	e.attemptCount++
 }
@@ -155,43 +122,14 @@ func (m *allocationModel) checkConfirmation(o *operation) {
 	}
 	holderCount := m.countHoldersBeforeLastAttempt(e, extents)
 	isRepeatedCopy := e.attemptCount > 1 && (kind == history.ChangeCopy || kind == history.ChangeCopyPart || kind == history.ChangeWriteRanges)
-	mayConfirmLater := false
 	if holderCount < cluster.WriteQuorum && (isRepeatedCopy || (kind == history.ChangeRestorePrefix && m.isListingConfirmed(o, extents))) {
-		holderCount, mayConfirmLater = m.countHoldersAfterLastAttempt(e, extents), true
-	}
-	if holderCount < cluster.WriteQuorum && m.maySubmitUnconfirmed(o, extents) {
-		holderCount, mayConfirmLater = m.countHoldersAroundLastAttempt(e, extents), true
-		isRepeated := slices.ContainsFunc(m.listAnsweredChecks(e), func(check stripeCheck) bool { return !check.isInAccept })
-		s.markIf(!isRepeated, markConfirmedByAccept)
-		s.markIf(isRepeated, markConfirmedAfterDecision)
-	}
-	if holderCount < cluster.WriteQuorum && mayConfirmLater {
-		// A relocation since the decision has released the blob, so a later confirmation finds its copy.
-		for index := range extents {
-			extents[index].Blob = m.findCopy(m.getLatest(), extents[index].Blob)
-		}
-		if slices.ContainsFunc(extents, func(extent history.Extent) bool { return !slices.Contains(e.extents, extent) }) {
-			holderCount = m.countHoldersAroundLastAttempt(e, extents)
-		}
+		holderCount = m.countHoldersAfterLastAttempt(e, extents)
 	}
 	if holderCount < cluster.WriteQuorum {
 		s.failf("durability: %v of operation %v is acknowledged, but only %d members of epochs %v confirmed a stripe of %+v in attempt %d",
 			kind, o.submission.Operation.ID, holderCount, e.epochs, extents, e.attemptCount)
 	}
 	s.markConfirmation(kind, e)
-}
-
-// maySubmitUnconfirmed reports whether all that o did not confirm before its last attempt had receipts, or was current at its path.
-func (m *allocationModel) maySubmitUnconfirmed(o *operation, extents []history.Extent) bool {
-	change, e := &o.submission.Operation.Changes[0], o.evidence
-	if change.Kind == history.ChangeWriteRanges && change.Source == change.Path {
-		extents = slices.DeleteFunc(slices.Clone(extents), func(extent history.Extent) bool {
-			return !slices.Contains(change.Content.Staged, extent.Blob)
-		})
-	}
-	return slices.ContainsFunc(e.epochs, func(epoch cluster.Epoch) bool {
-		return m.countFewestHolders(slices.Concat(e.checks, e.receipts), epoch, extents) >= cluster.WriteQuorum
-	})
 }
 
 func (m *allocationModel) countHoldersBeforeLastAttempt(e *contentEvidence, extents []history.Extent) (holderCount int) {
@@ -217,24 +155,10 @@ func (m *allocationModel) isListingConfirmed(o *operation, extents []history.Ext
 }
 
 // countHoldersAfterLastAttempt counts answers that are newer than those of any attempt, within one epoch.
-func (m *allocationModel) countHoldersAfterLastAttempt(e *contentEvidence, extents []history.Extent) int {
-	return m.countHoldersInOneEpoch(m.listAnsweredChecks(e), extents)
-}
-
-// countHoldersAroundLastAttempt also counts the answers that preceded the submission, but only those of a committing epoch.
-func (m *allocationModel) countHoldersAroundLastAttempt(e *contentEvidence, extents []history.Extent) int {
-	earlier := slices.DeleteFunc(slices.Clone(e.checks), func(check stripeCheck) bool {
-		return check.request.Allocation == m.id && !slices.Contains(e.epochs, check.request.Epoch)
-	})
-	return m.countHoldersInOneEpoch(slices.Concat(earlier, m.listAnsweredChecks(e)), extents)
-}
-
-func (m *allocationModel) countHoldersInOneEpoch(checks []stripeCheck, extents []history.Extent) (holderCount int) {
-	isCounted := map[cluster.Epoch]bool{}
+func (m *allocationModel) countHoldersAfterLastAttempt(e *contentEvidence, extents []history.Extent) (holderCount int) {
+	checks := m.listAnsweredChecks(e)
 	for _, check := range checks {
-		if epoch := check.request.Epoch; check.request.Allocation == m.id && !isCounted[epoch] {
-			holderCount, isCounted[epoch] = max(holderCount, m.countFewestHolders(checks, epoch, extents)), true
-		}
+		holderCount = max(holderCount, m.countFewestHolders(checks, check.request.Epoch, extents))
 	}
 	return holderCount
 }
@@ -242,7 +166,7 @@ func (m *allocationModel) countHoldersInOneEpoch(checks []stripeCheck, extents [
 // listAnsweredChecks returns those that the origin has sent since the last attempt.
 func (m *allocationModel) listAnsweredChecks(e *contentEvidence) (checks []stripeCheck) {
 	for _, check := range e.origin.stripeChecks[e.nextCheck:] {
-		if check.reply != nil && !check.isReceipt {
+		if check.reply != nil {
 			checks = append(checks, *check)
 		}
 	}

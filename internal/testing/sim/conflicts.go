@@ -117,7 +117,7 @@ func (c *call) recordMemberState() {
 		return
 	}
 	header, state := c.target.disk.getHeader(c.witness.attempts[0].model), &c.witness.state
-	committed := header.GetDecided().Version
+	committed := header.State.Head.Version
 	state.held = max(state.held, committed+uint64(len(header.TailWithoutFragments)))
 	state.certified = max(state.certified, committed, header.Certificate.Version)
 }

@@ -34,8 +34,6 @@ type machine struct {
 	images []*memstore.Store
 	// isIsolated fails every connection to and from the machine.
 	isIsolated bool
-	// corruptedKeys has the fragments that a fault has damaged on this machine.
-	corruptedKeys []string
 }
 
 func (g *placementGroup) getGroup() *cluster.Group { return g.epochs[len(g.epochs)-1] }

@@ -70,7 +70,7 @@ func (g *placementGroup) compareReplica(model *allocationModel, m *machine) erro
 			m.process.node.IsReady(), header.Installing, m.disk.CountUnsyncedWrites())
 	case !header.IsVoting(model.id, g.getGroup().Members[g.slots[m]].JoinEpoch):
 		return fmt.Errorf("member was admitted at epoch %d, and is joining", header.AdmittedEpoch)
-	case header.State != expected || len(header.TailWithoutFragments) > 0 || header.HasGap():
+	case header.State != expected || len(header.TailWithoutFragments) > 0:
 		return fmt.Errorf("version %d with %d tentative batches, expected version %d",
 			header.State.Head.Version, len(header.TailWithoutFragments), expected.Head.Version)
 	case !expected.Deleted && hashReplicatedKeys(m.disk, model.id) != hashReplicatedKeys(model.store, model.id):

@@ -28,8 +28,6 @@ const (
 	markAcceptSuperseded
 	markCertificateClipped
 	markMemberBehind
-	markDecisionAboveGap
-	markStateTransferBelowGap
 	markOutcomeUnknown
 	markContended
 	markWithdrawal
@@ -57,8 +55,6 @@ const (
 	markPrefixRestoreLookedUp
 	markSharedStripeRebuilt
 	markConfirmedAgain
-	markConfirmedByAccept
-	markConfirmedAfterDecision
 	markCopyRepeated
 	markContentOfOverlappingWrite
 	markBlobAborted
@@ -139,9 +135,6 @@ const (
 	markAbandonedBlobDeleted
 	markLateBlobRefused
 	markDataAllocationDeleted
-	markBlobRelocated
-	markBlobReturned
-	markReaderFollowsRelocation
 	markCount
 )
 
@@ -159,8 +152,6 @@ var markNames = [markCount]string{
 	markAcceptWithoutFragments:    "covered batch sent without fragments",
 	markAcceptSuperseded:          "Accept conflicts with the committed prefix",
 	markCertificateClipped:        "certificate clipped",
-	markDecisionAboveGap:          "batch decided above a gap",
-	markStateTransferBelowGap:     "state transfer into a gap",
 	markMemberBehind:              "member behind on Accept or Certify",
 	markOutcomeUnknown:            "write with an unknown outcome",
 	markContended:                 "write ended by its preemption limit",
@@ -188,8 +179,6 @@ var markNames = [markCount]string{
 	markRestoreLookedUp:           "restore confirmed by its extents",
 	markPrefixRestoreLookedUp:     "restore of a prefix confirmed by its extents",
 	markSharedStripeRebuilt:       "confirmation rebuilds a shared stripe",
-	markConfirmedByAccept:         "write confirmed by the replies to its Accept",
-	markConfirmedAfterDecision:    "write confirmed after its decision",
 	markConfirmedAgain:            "write acknowledged after a further confirmation",
 	markCopyRepeated:              "copy repeated after a rename onto its source",
 	markContentOfOverlappingWrite: "shared content comes from an overlapping write",
@@ -270,9 +259,6 @@ var markNames = [markCount]string{
 	markAbandonedBlobDeleted:      "closed range deletes an unpublished blob",
 	markLateBlobRefused:           "data allocation refuses a late blob",
 	markDataAllocationDeleted:     "data allocation follows the deletion of its owner",
-	markBlobRelocated:             "local blob is relocated to a data allocation",
-	markBlobReturned:              "remote blob is relocated to its owner's group",
-	markReaderFollowsRelocation:   "reader finds the copy of a relocated blob",
 }
 
 // Coverage counts how often schedules reached each branch of interest.

@@ -41,7 +41,6 @@ func (d *disk) Write(mutations []kv.Mutation) kv.Position {
 		default:
 		}
 	}
-	s.checkExtraFragmentDeletions(d, mutations)
 	d.scheduleSync(&d.isFlushPending, s.profile.flushDelay)
 	return d.Store.Write(mutations)
 }

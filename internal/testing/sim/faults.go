@@ -166,7 +166,6 @@ func (g *placementGroup) corruptFragments() {
 				g.logf("fragment %x of slot %d is corrupted", key, slot)
 				g.lossSlots.Add(slot)
 				g.corruptSlots.Add(slot)
-				g.getMember(slot).corruptedKeys = append(g.getMember(slot).corruptedKeys, string(key))
 				drawElement(g.simulation, store.CorruptFragment, store.DamageFragment)(key)
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"io"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -73,45 +72,4 @@ func TestPrunesPastFullMembers(t *testing.T) {
 	}
 	t.Logf("a prune passed a full member in %d of %d schedules", passedCount, *fullMemberScheduleCount)
 	require.NotZero(t, passedCount)
-}
-
-// runFullQuorumSchedule makes deletions depend on full members that lack earlier batches, and then adds the faults of a usual schedule.
-// It reports whether one of them has had a gap.
-func (s *simulation) runFullQuorumSchedule() (hasGap bool) {
-	s.cacheCapacity = 1
-	s.startCluster(1)
-	s.profile = healthyProfile
-	g, c := s.groups[0], s.newClient(s.allocations[0])
-	fullSlots := g.drawSlots(3)
-	for slot := range fullSlots.All() {
-		g.getMember(slot).disk.SetSpaceLevel(kv.SpaceExhausted)
-		g.getMember(slot).disk.SetExhaustedBudget(drawElement[int64](s, 300, 400, 600))
-	}
-	c.submitWrite(c.newInlinePut(paths...), nil)
-	s.clock.Advance(time.Second)
-	g.getMember(drawElement(s, slices.Collect((cluster.AllSlots &^ fullSlots).All())...)).isIsolated = true
-	for range 1 + s.random.IntN(4) {
-		deletion := history.Change{Kind: history.ChangeDelete, Path: s.drawPath()}
-		c.submitWrite(c.newOperation(drawElement(s, deletion, deletion, makeRetentionChange(0))), nil)
-		s.clock.Advance(s.drawDuration(10*time.Millisecond, time.Second, 8*time.Second))
-		for slot := range fullSlots.All() {
-			header := g.getMember(slot).disk.getHeader(c.model)
-			hasGap = hasGap || header.HasGap()
-		}
-	}
-	s.runFaultPhase()
-	g.runFinalPhase()
-	return hasGap
-}
-
-func TestDeletionsNeedFullMembers(t *testing.T) {
-	gapCount := 0
-	for index := range *fullMemberScheduleCount {
-		runSchedule := func(s *simulation) { gapCount += countTrue(s.runFullQuorumSchedule()) }
-		if err := runSimulation(*firstSeed+index, new(Coverage), nil, runSchedule); err != nil {
-			t.Error(err)
-		}
-	}
-	t.Logf("a full member had a gap in %d of %d schedules", gapCount, *fullMemberScheduleCount)
-	require.NotZero(t, gapCount)
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"time"
 
@@ -136,7 +135,7 @@ func (g *placementGroup) completeHandover(predecessor, successor *machine) {
 		}
 		g.markIf(!wasVoting, markJoiningHandedOver)
 		model.checkCopiedHistory(predecessor.disk, image, stopped, copied)
-		model.checkCopiedFragments(predecessor, successor, image, stopped.State.Head == copied.State.Head && !copied.Installing)
+		model.checkCopiedFragments(predecessor, image, stopped.State.Head == copied.State.Head && !copied.Installing)
 	}
 }
 
@@ -165,7 +164,7 @@ func (m *allocationModel) checkCopiedHistory(predecessor, successor kv.Reader, s
 }
 
 // checkCopiedFragments requires each intact fragment of the predecessor. A successor that has committed more needs only the live ones.
-func (m *allocationModel) checkCopiedFragments(predecessor, successor *machine, image *memstore.Store, isAtSameVersion bool) {
+func (m *allocationModel) checkCopiedFragments(predecessor *machine, successor *memstore.Store, isAtSameVersion bool) {
 	s := m.sim
 	if m.getLatest().state.Deleted {
 		return
@@ -176,13 +175,10 @@ func (m *allocationModel) checkCopiedFragments(predecessor, successor *machine, 
 		if address.Slot%cluster.MemberCount != m.group.slots[predecessor] || !isNeeded || !predecessor.disk.hasFragment(m.id, address) {
 			continue
 		}
-		// A former member reads none of the fragments that it still has, so it finds their damage as any member does.
-		_, err := replica.ReadFragment(image, m.id, address)
-		isOwnDamage := errors.Is(err, kv.ErrFragmentDamaged) && slices.Contains(successor.corruptedKeys, string(key))
-		if err != nil && !isOwnDamage {
+		if _, err := replica.ReadFragment(successor, m.id, address); err != nil {
 			s.failf("handover: successor in slot %d lacks the fragment of blob %v: %v", address.Slot, address.Blob, err)
 		}
-		s.markIf(replica.IsBlobStaged(image, m.id, address.Blob), markStagedHandedOver)
+		s.markIf(replica.IsBlobStaged(successor, m.id, address.Blob), markStagedHandedOver)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
-	"slices"
 	"time"
 )
 
@@ -167,7 +166,6 @@ func (m *allocationModel) applyBatch(batch *history.SealedBatch) {
 		s.logf("decided: %v version %d, %.8s, results %v", m.id, batch.Version, batch.Hash, listStatuses(effects.Outcome.Results))
 	}
 	m.checkRemoteBlobs(batch, effects)
-	m.checkRelocations(batch)
 	m.checkSnapshots(batch, effects)
 	for _, blob := range effects.Named {
 		m.checkNamedBlob(blob, batch)
@@ -212,7 +210,6 @@ func (m *allocationModel) checkNamedBlob(named history.Blob, batch *history.Seal
 func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	allocation, address := replica.ParseFragmentKey(mutation.Key)
 	if erasure.IsExtraSlot(address.Slot) {
-		// checkExtraFragmentDeletions needs the header of the same write.
 		return
 	}
 	p, model := d.process, s.getModel(allocation)
@@ -242,44 +239,13 @@ func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	s.mark(markFragmentCollected)
 }
 
-// checkExtraFragmentDeletions requires that a member keeps an extra fragment for as long as it could still commit the fragment's batch.
-// d has the headers of mutations already, but not their other keys.
-func (s *simulation) checkExtraFragmentDeletions(d *disk, mutations []kv.Mutation) {
-	for _, mutation := range mutations {
-		if kv.Space(mutation.Key[0]) != kv.SpaceFragment || mutation.Value != nil {
-			continue
-		}
-		allocation, address := replica.ParseFragmentKey(mutation.Key)
-		model := s.getModel(allocation)
-		header := d.getHeader(model)
-		if address.Slot != erasure.GetExtraSlot(header.Slot) || !d.process.isCurrentMember(model.group, header.Slot) ||
-			d.Get(mutation.Key) == nil {
-			continue
-		}
-		committed, hasBlob := header.State.Head, func(blob history.Blob) bool { return blob.ID == address.Blob }
-		for _, batch := range model.batches {
-			if batch.Version > committed.Version && slices.ContainsFunc(batch.InlineBlobs, hasBlob) &&
-				model.findAncestor(batch.GetHead(), committed.Version) == committed {
-				s.failf("collection: %s deletes its extra fragment of blob %v at version %d, before the batch is settled",
-					d.process.name, address.Blob, committed.Version)
-			}
-		}
-	}
-}
-
 // checkHeader checks a member's state after each of its writes.
 func (m *allocationModel) checkHeader(p *process, previous, header *replica.Header) {
 	s, head := m.sim, header.State.Head
 	if head.Version > m.declared || header.State != m.versions[head.Version].state {
 		s.failf("agreement: %s commits version %d of %v as %.8s, which is not the decided state", p.name, head.Version, m.id, head.Hash)
 	}
-	decided := header.GetDecided()
-	if decided.Version > m.declared || decided != m.versions[decided.Version].state.Head || decided.Version < head.Version {
-		s.failf("agreement: %s takes version %d of %v for decided as %.8s", p.name, decided.Version, m.id, decided.Hash)
-	}
-	s.markIf(header.HasGap() && decided != header.Suffix.Parent, markDecisionAboveGap)
-	s.markIf(header.HasGap() && header.Installing, markStateTransferBelowGap)
-	if header.Certificate.Version > decided.Version+uint64(len(header.TailWithoutFragments)) {
+	if header.Certificate.Version > head.Version+uint64(len(header.TailWithoutFragments)) {
 		s.failf("certificate of %s covers version %d, which is above its history", p.name, header.Certificate.Version)
 	}
 	if len(header.TailWithoutFragments) > maxTailLength {

@@ -31,9 +31,8 @@ type pendingVote struct {
 	joinEpoch cluster.Epoch
 	// stopEpoch is that of a ListReplicas.
 	stopEpoch cluster.Epoch
-	// check is the record of a CheckStripes or a Stage. acceptChecks has one for each check of an Accept.
-	check        *stripeCheck
-	acceptChecks []*stripeCheck
+	// check is the record of a CheckStripes.
+	check *stripeCheck
 }
 
 // observeRequest checks a request as it is sent, even if it is then lost.
@@ -46,9 +45,7 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.
 		p.ballots[m.Allocation.Serial] = m.Ballot
 		s.markIf(p.IsNode() && m.Home.IsZero(), markMemberRecovery)
 	case *wire.Accept:
-		vote := s.getModel(m.Allocation).observeAccept(p, m)
-		vote.acceptChecks = s.getModel(m.Allocation).observeAcceptChecks(to, m)
-		return vote
+		return s.getModel(m.Allocation).observeAccept(p, m)
 	case *wire.Certify:
 		return pendingVote{progress: s.getModel(m.Allocation).extendChain(m.Ballot, m.Head), certified: m.Head.Version}
 	case *wire.Commit:
@@ -70,7 +67,6 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.
 		s.markIf(m.Incomplete != 0, markStagingReported)
 	case *wire.Stage:
 		s.markIf(m.Committed, markSharedStripeRebuilt)
-		return pendingVote{check: p.observeStage(to, m)}
 	case *wire.Recover:
 		s.markIf(p.isReadOnly, markRecoveryForReader)
 	}
@@ -154,19 +150,12 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		if m.Status == wire.StatusOK {
 			c.vote.progress.recordVote(c.server, c.vote)
 		}
-		for index := 0; index < len(m.Checks) && c.done != nil; index++ {
-			c.vote.acceptChecks[index].reply = &m.Checks[index]
-		}
 		if m.Status == wire.StatusInvalid {
 			s.failf("%s refuses a request of %s as invalid", c.server.name, c.sender.name)
 		}
 		s.markIf(m.Status == wire.StatusBehind, markMemberBehind)
 		s.markIf(m.Status == wire.StatusSuperseded, markAcceptSuperseded)
 		s.markIf(m.Status == wire.StatusNoSpace, markAcceptOnFullDisk)
-	case *wire.StatusReply:
-		if m.Status == wire.StatusOK && c.vote.check != nil {
-			c.vote.check.reply = &wire.CheckStripesReply{Held: []byte{1}}
-		}
 	case *wire.CheckStripesReply:
 		// The writer never sees the reply to a duplicate, so that one neither confirms a stripe nor withdraws a confirmation.
 		if m.Status == wire.StatusOK && c.done != nil {

@@ -157,12 +157,12 @@ func (m *allocationModel) checkReadResult(options *coordinator.ReadOptions, minV
 	// An answer may have a lower version if no later batch changes it.
 	version := &m.versions[max(answer.Version, minVersion)]
 	expected := history.AnswerQuery(version.view, m.id, &version.state, query)
-	expected.Version, answer.File = answer.Version, m.followRelocations(version, answer.File)
+	expected.Version = answer.Version
 	if !bytes.Equal(codec.Encode(&answer), codec.Encode(expected)) {
 		s.failf("stale read: answer to %+v at version %d is not the decided one at version %d",
 			*query, answer.Version, version.state.Head.Version)
 	}
-	if _, hasData := result.Answer.GetInlineBlob(); hasData && md5.Sum(result.Data) != getContentDigest(answer.File) {
+	if _, hasData := answer.GetInlineBlob(); hasData && md5.Sum(result.Data) != getContentDigest(answer.File) {
 		s.failf("read of %q at version %d returns wrong bytes", query.Path, answer.Version)
 	}
 	s.mark(markAnsweredReads)

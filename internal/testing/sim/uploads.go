@@ -99,11 +99,6 @@ func (c *client) forgetBlobs(blobs []history.Blob) {
 func (u *streamedUpload) sendNextStripe() {
 	c, data := u.client, u.unsent[:min(stripeSize, len(u.unsent))]
 	if len(data) == 0 {
-		if c.router != nil {
-			c.router.ExpectWrite(c.model.id)
-		} else if c.sim.drawChance(2) {
-			c.coordinator.PrepareEarly()
-		}
 		u.upload.Finish(u.done)
 		return
 	}
@@ -145,7 +140,6 @@ func (c *client) commitContent(o *operation, proceed func(history.Result)) *cont
 	o.evidence = newContentEvidence(c.process)
 	c.pendingCount++
 	write := router.Write{Allocation: c.model.id, Submission: o.submission}
-	write.Submission.AcceptChecks.Shared = c.sim.drawChance(2)
 	cancel := c.stager.Commit(r, write, func(result history.Result, err error) {
 		c.pendingCount--
 		c.forgetBlobs(o.submission.Operation.Changes[0].Content.Staged)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
@@ -85,9 +84,6 @@ func (c *Cluster) makeArguments(settings Settings, process *Process) []string {
 		string(process.Role), "--name", process.Name, "--data-dir", process.DataDirectory, "--listen", addresses[mainPort],
 		"--metrics-listen", addresses[metricsPort],
 	}
-	if settings.HasAuditLogs {
-		arguments = append(arguments, "--audit-log", c.getPath("logs", process.Name+".audit"))
-	}
 	if process.Role == RoleController {
 		var peers []string
 		for index := range settings.ControllerCount {
@@ -101,11 +97,5 @@ func (c *Cluster) makeArguments(settings Settings, process *Process) []string {
 	if process.Role == RoleGateway {
 		return append(arguments, "--forward-listen", addresses[peerPort], "--forward-advertise", addresses[peerPort], "--domain", "localhost")
 	}
-	if settings.HasBulkDirectories {
-		arguments = append(arguments, "--bulk-dir", process.GetBulkDirectory())
-	}
 	return append(arguments, "--advertise", addresses[mainPort])
 }
-
-// GetBulkDirectory is inside the data directory, so that deleting that one empties both devices.
-func (p *Process) GetBulkDirectory() string { return filepath.Join(p.DataDirectory, "bulk") }

@@ -13,10 +13,6 @@ type Settings struct {
 	GatewayCount    int `json:"gateways"`
 	ControllerCount int `json:"controllers"`
 	PortBase        int `json:"port_base"`
-	// These settings apply to a process from its next start.
-	HasBulkDirectories bool `json:"bulk_dirs,omitempty"`
-	HasHardDisks       bool `json:"hard_disks,omitempty"`
-	HasAuditLogs       bool `json:"audit_logs,omitempty"`
 }
 
 // NewSettings returns the defaults.
@@ -49,7 +45,6 @@ func (s Settings) CountPorts() int {
 func (s Settings) checkResumable(previous Settings) error {
 	permitted := previous
 	permitted.NodeCount = max(previous.NodeCount, s.NodeCount)
-	permitted.HasBulkDirectories, permitted.HasHardDisks, permitted.HasAuditLogs = s.HasBulkDirectories, s.HasHardDisks, s.HasAuditLogs
 	if s != permitted {
 		return fmt.Errorf("the cluster has --nodes %d --gateways %d --controllers %d --port-base %d, "+
 			"and only --nodes can be raised: omit the flags, or use another --dir",

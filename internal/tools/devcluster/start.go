@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/picoleta/ostraka/internal/base/emulateddisk"
 )
 
 // startTimeout leaves room for hundreds of processes on a few cores.
@@ -92,11 +90,6 @@ func (c *Cluster) spawnProcess(settings Settings, process *Process) error {
 	if err := os.MkdirAll(filepath.Dir(process.LogFile), 0o700); err != nil {
 		return err
 	}
-	if process.Role == RoleNode && settings.HasBulkDirectories {
-		if err := os.MkdirAll(process.GetBulkDirectory(), 0o700); err != nil {
-			return err
-		}
-	}
 	logFile, err := os.OpenFile(process.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -127,11 +120,7 @@ func (c *Cluster) spawnProcess(settings Settings, process *Process) error {
 func makeEnvironment(settings Settings, role Role) []string {
 	coreCount := runtime.GOMAXPROCS(0)
 	if role == RoleNode {
-		environment := []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, coreCount/settings.NodeCount))}
-		if settings.HasHardDisks {
-			environment = append(environment, fmt.Sprint("OSTRAKA_EMULATED_BANDWIDTH=", emulateddisk.HardDisk.BytesPerSecond))
-		}
-		return environment
+		return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, coreCount/settings.NodeCount))}
 	}
 	if role == RoleGateway {
 		// The nodes do about twice the work of one gateway.

@@ -11,23 +11,16 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
-
-// maxTransferSize bounds the time for which a call keeps its thread from the garbage collector.
-const maxTransferSize = 1 << 20
 
 // Conn is a net.Conn with the same blocking, deadlines and concurrency as the one that it wraps.
 type Conn struct {
 	net.Conn
 	// raw is nil if the wrapped connection has no non-blocking descriptor.
-	raw                 syscall.RawConn
-	reader, writer      transfer
-	readsWithoutWaiting bool
-	// shared is set by ShareReader.
-	shared atomic.Pointer[sharedReader]
+	raw            syscall.RawConn
+	reader, writer transfer
 }
 
 // transfer is the state of one direction's present call. It is kept here so that a call allocates nothing.
@@ -61,41 +54,15 @@ func Wrap(connection net.Conn) *Conn {
 
 // Read implements net.Conn.
 func (c *Conn) Read(output []byte) (int, error) {
-	if c.raw == nil && c.readsWithoutWaiting {
-		return 0, os.ErrDeadlineExceeded
-	}
 	if c.raw == nil || len(output) == 0 {
 		return c.Conn.Read(output)
 	}
-	if shared := c.shared.Load(); shared != nil {
-		return shared.readShared(c, output)
-	}
-	c.reader.beginCall(output, !c.readsWithoutWaiting)
-	return c.endRead(c.raw.Read(c.reader.attempt))
-}
-
-// Close implements net.Conn.
-func (c *Conn) Close() error {
-	err := c.Conn.Close()
-	if shared := c.shared.Load(); shared != nil {
-		shared.reportClose()
-	}
-	return err
-}
-
-func (c *Conn) endRead(waitErr error) (int, error) {
-	count, err := c.endTransfer(&c.reader, "read", waitErr)
+	c.reader.beginCall(output, true)
+	count, err := c.endTransfer(&c.reader, "read", c.raw.Read(c.reader.attempt))
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return count, err
-}
-
-// ReadWithoutWaiting calls read, during which a Read that would wait fails with a temporary error. No other Read may run concurrently.
-func (c *Conn) ReadWithoutWaiting(read func()) {
-	c.readsWithoutWaiting = true
-	defer func() { c.readsWithoutWaiting = false }()
-	read()
 }
 
 // Write implements net.Conn.
@@ -164,8 +131,7 @@ func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
 		switch count, errno := readDescriptor(descriptor, t.buffer); errno {
 		case syscall.EINTR:
 		case syscall.EAGAIN:
-			t.errno = errno
-			return !t.mayWait
+			return false
 		default:
 			t.count, t.errno = max(count, 0), errno
 			t.totalCount, t.isTimed = t.totalCount+uint64(t.count), false

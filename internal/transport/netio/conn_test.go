@@ -88,22 +88,3 @@ func TestPrefixAndDataShareOneSystemCall(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "header,body", string(datagram[:count]))
 }
-
-func TestReadWithoutWaitingReturnsOnlyWhatHasArrived(t *testing.T) {
-	local, remote := connectPair(t)
-	_, err := remote.Write([]byte("ab"))
-	require.NoError(t, err)
-	output := make([]byte, 1)
-	readByte := func() { _, err = local.Read(output) }
-	readByte()
-	local.ReadWithoutWaiting(readByte)
-	require.NoError(t, err)
-	require.Equal(t, "b", string(output))
-	local.ReadWithoutWaiting(readByte)
-	require.ErrorIs(t, err, syscall.EAGAIN)
-
-	go func() { _, _ = remote.Write([]byte("c")) }()
-	readByte()
-	require.NoError(t, err)
-	require.Equal(t, "c", string(output))
-}

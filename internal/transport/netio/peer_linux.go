@@ -14,12 +14,3 @@ func (c *Conn) HasPeerClosed() (hasClosed bool) {
 	})
 	return hasClosed || err != nil
 }
-
-// CountUnacknowledgedBytes returns the written bytes that the peer's kernel has not confirmed.
-func (c *Conn) CountUnacknowledgedBytes() (byteCount int) {
-	if c.raw != nil {
-		// A closed socket has none.
-		_ = c.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
-	}
-	return byteCount
-}

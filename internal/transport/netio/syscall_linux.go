@@ -7,6 +7,9 @@ import (
 	"unsafe"
 )
 
+// maxTransferSize bounds the time for which a call keeps its thread from the garbage collector.
+const maxTransferSize = 1 << 20
+
 // readDescriptor uses recvfrom, which skips the file layer's permission checks.
 func readDescriptor(descriptor uintptr, output []byte) (int, syscall.Errno) {
 	return runRawTransfer(syscall.SYS_RECVFROM, descriptor, output, 0)

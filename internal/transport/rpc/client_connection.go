@@ -52,7 +52,7 @@ type clientConnection struct {
 	queue  sendQueue
 	health connectionHealth
 	// All calls have the same timeout, so they expire in the order of their IDs.
-	pending callTable
+	pending map[uint64]pendingCall
 	// Calls up to lastCallID exist. Those up to lastWrittenID may have reached the server, and those up to lastFinishedID have ended.
 	lastCallID, lastWrittenID, lastFinishedID uint64
 	lastCallAt                                time.Duration
@@ -73,6 +73,7 @@ func newClientConnection(p *peer, class wire.TrafficClass) *clientConnection {
 		callTimeout: p.pool.callTimeout,
 		monitor:     &p.pool.monitors[class],
 		queue:       newClientQueue(class, p.pool.build),
+		pending:     map[uint64]pendingCall{},
 	}
 	if class != wire.ClassForeground {
 		c.callTimeout *= backgroundTimeoutFactor
@@ -90,7 +91,7 @@ func (c *clientConnection) sendRequest(request wire.Request, call pendingCall) e
 	// The caller writes a lone call itself, which wakes no thread. Nobody waits for a request that has no reply.
 	isAlone := false
 	if call.done != nil && c.class == wire.ClassForeground {
-		isAlone = c.pending.count == 0 || (!c.queue.hasWriter && call.startedAt-c.lastCallAt > sharingInterval)
+		isAlone = len(c.pending) == 0 || (!c.queue.hasWriter && call.startedAt-c.lastCallAt > sharingInterval)
 		c.peer.pool.latency.addOccupancy(isAlone)
 	}
 	err := c.queueRequest(h, request, call)
@@ -107,9 +108,9 @@ func (c *clientConnection) queueRequest(h header, request wire.Request, call pen
 	if c.closed || c.draining {
 		return errRetired
 	}
-	if c.queue.byteCount >= c.peer.pool.maxQueuedBytes || c.pending.count >= maxPendingCalls {
+	if c.queue.byteCount >= c.peer.pool.maxQueuedBytes || len(c.pending) >= maxPendingCalls {
 		return markNotSent(c.peer.wrapError(fmt.Errorf("%w: %d bytes queued, %d calls pending",
-			ErrOverloaded, c.queue.byteCount, c.pending.count)))
+			ErrOverloaded, c.queue.byteCount, len(c.pending))))
 	}
 	if call.done != nil {
 		h.callID = c.lastCallID + 1
@@ -141,7 +142,7 @@ func (c *clientConnection) sendPingLocked() {
 
 func (c *clientConnection) addCall(call pendingCall) {
 	c.lastCallID, c.lastCallAt = c.lastCallID+1, call.startedAt
-	c.pending.addCall(c.lastCallID, call)
+	c.pending[c.lastCallID] = call
 	c.startMonitoring()
 }
 
@@ -199,17 +200,10 @@ func (c *clientConnection) run() {
 	c.startMonitoring() // The monitor enforces the timeout of the dial.
 	c.mutex.Unlock()
 	s, err := c.connectToCurrentProcess()
-	receiveFrames := func() {
-		for err == nil {
-			err = c.receiveFrame(s)
-		}
-		c.fail(err)
+	for err == nil {
+		err = c.receiveFrame(s)
 	}
-	if err == nil && c.class == wire.ClassForeground {
-		s.socket.ShareReader(receiveFrames)
-	} else {
-		receiveFrames()
-	}
+	c.fail(err)
 }
 
 func (c *clientConnection) connectToCurrentProcess() (*stream, error) {
@@ -267,16 +261,14 @@ func (c *clientConnection) receiveFrame(s *stream) error {
 func (c *clientConnection) finishCall(h header, payload []byte, version wire.Version) {
 	now := getElapsed()
 	c.mutex.Lock()
+	call, found := c.pending[h.callID] // Absent after a timeout.
 	c.recordCallProgress(h.callID, now)
-	call, found := c.pending.removeCall(h.callID) // Absent after a timeout.
+	delete(c.pending, h.callID)
 	c.health.recordProgress(now)
-	if int64(call.startedAt) > c.peer.answeredCallStart.Load() {
-		c.peer.answeredCallStart.Store(int64(call.startedAt))
-	}
 	if found && h.frameType == frameReply && c.class == wire.ClassForeground {
 		c.health.recordLatency(&c.peer.pool.latency, call, now)
 	}
-	isDrained := c.draining && c.pending.count == 0
+	isDrained := c.draining && len(c.pending) == 0
 	c.mutex.Unlock()
 
 	switch {
@@ -358,13 +350,13 @@ func (c *clientConnection) close(cause error) {
 		c.idleTimer.Stop()
 	}
 	go failCalls(c.pending, c.lastWrittenID, cause)
-	c.pending = callTable{}
+	c.pending = nil
 }
 
 // failCalls reports the calls above lastWrittenID as never sent.
-func failCalls(calls callTable, lastWrittenID uint64, cause error) {
+func failCalls(calls map[uint64]pendingCall, lastWrittenID uint64, cause error) {
 	notSent := markNotSent(cause)
-	for callID, call := range calls.listCalls {
+	for callID, call := range calls {
 		switch {
 		case call.done == nil:
 		case callID > lastWrittenID:

@@ -61,10 +61,7 @@ func (s *latencyStatistics) addOccupancy(isAlone bool) {
 	if isAlone {
 		sample = 0
 	}
-	// A settled average is only read, so all cores share its cache line.
-	if step := (sample - fraction) / 256; step != 0 {
-		s.sharedFraction.Store(fraction + step)
-	}
+	s.sharedFraction.Store(fraction + (sample-fraction)/256)
 }
 
 // isBusy reports whether most calls can share a system call. Calls that are

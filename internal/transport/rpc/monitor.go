@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/replication/wire"
-	"github.com/picoleta/ostraka/internal/transport/netio"
 )
 
 // monitor enforces the timeouts of many connections with one timer. Its goroutine exists
@@ -56,7 +55,6 @@ func (m *monitor) run() {
 	for isRunning := true; isRunning; {
 		interval := m.getInterval()
 		time.Sleep(interval)
-		netio.UnblockSharedReaders()
 		m.mutex.Lock()
 		connections = append(connections, m.added...)
 		m.added = slices.Delete(m.added, 0, len(m.added))
@@ -90,7 +88,7 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 	defer c.mutex.Unlock()
 	c.expireCalls(now)
 	isDialing := c.stream == nil
-	if c.closed || (!isDialing && !c.draining && c.pending.count == 0 && c.health.silence == 0 && !c.health.isStalled.Load()) {
+	if c.closed || (!isDialing && !c.draining && len(c.pending) == 0 && c.health.silence == 0 && !c.health.isStalled.Load()) {
 		c.monitored = false
 		return false
 	}
@@ -102,9 +100,8 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 		// The server may be delaying its replies on purpose, but it answers a ping at once.
 		c.sendPingLocked()
 	}
-	// On a saturated link, silence says nothing about a connection. A server that pauses its input sends a notice first.
-	servesUsers := c.class == wire.ClassForeground || c.class == wire.ClassBulk
-	mayBeDropped := servesUsers && !isDialing && c.peer.pool.getSilenceLimit(now) == minSilence
+	// On a saturated link, silence says nothing about a connection. Nor does it in the other classes, whose servers pause their input.
+	mayBeDropped := c.class == wire.ClassForeground && !isDialing && c.peer.pool.getSilenceLimit(now) == minSilence
 	if c.health.silence >= c.callTimeout/2 {
 		go c.failAfterSilence(mayBeDropped)
 		return false
@@ -126,23 +123,26 @@ func (c *clientConnection) failAfterSilence(affectsOthers bool) {
 
 // expireCalls requires c.mutex.
 func (c *clientConnection) expireCalls(now time.Duration) {
-	var expired callTable
-	if c.pending.count == 0 {
+	var expired map[uint64]pendingCall
+	if len(c.pending) == 0 {
 		c.lastFinishedID = c.lastCallID
 	}
 	for ; c.lastFinishedID < c.lastCallID; c.lastFinishedID++ {
 		callID := c.lastFinishedID + 1
-		call, found := c.pending.findCall(callID)
+		call, found := c.pending[callID]
 		if !found {
 			continue
 		}
 		if now-call.startedAt < c.callTimeout || now-c.peer.getProgressTime(call.startedAt) < c.callTimeout {
 			break
 		}
-		expired.addCall(callID, call)
-		c.pending.removeCall(callID)
+		if expired == nil {
+			expired = map[uint64]pendingCall{}
+		}
+		expired[callID] = call
+		delete(c.pending, callID)
 	}
-	if expired.count > 0 {
+	if expired != nil {
 		// A request that is still queued will be written, so none of these counts as never sent.
 		go failCalls(expired, math.MaxUint64, c.peer.wrapError(fmt.Errorf("%w: no reply within %v", ErrTimeout, c.callTimeout)))
 	}

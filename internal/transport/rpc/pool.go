@@ -124,20 +124,6 @@ func (p *Pool[K]) GetHealth(key K) wire.Health {
 	return wire.HealthUp
 }
 
-// CountBytesInTransit returns the size of the foreground requests that have yet to reach a peer's machine.
-func (p *Pool[K]) CountBytesInTransit(key K) int {
-	c := p.getPeer(key).connections[wire.ClassForeground].Load()
-	if c == nil {
-		return 0
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.stream == nil {
-		return 0
-	}
-	return c.queue.byteCount + c.stream.socket.CountUnacknowledgedBytes()
-}
-
 // HasRepairStalled reports whether a peer's ClassRepair connection has stalled within the last stallLifetime.
 func (p *Pool[K]) HasRepairStalled(key K) bool {
 	peer := (*p.peers.Load())[key]

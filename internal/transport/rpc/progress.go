@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // A slow link or a long request delays replies and pings exactly as a hung peer does. So both ends
@@ -69,16 +68,6 @@ func (p *Pool[K]) GetProgressTime(key K, sentAt time.Duration) time.Duration {
 	return p.getPeer(key).getProgressTime(sentAt)
 }
 
-// GetContactTime implements wire.Transport.
-func (p *Pool[K]) GetContactTime(key K) time.Duration {
-	target, now := p.getPeer(key), getElapsed()
-	contactAt := max(time.Duration(target.answeredCallStart.Load()), target.getProgressTime(now))
-	if now-contactAt >= pingInterval {
-		target.probe()
-	}
-	return contactAt
-}
-
 // getProgressTime counts the end of a pause of this process as progress, because the peer's replies are not read yet.
 func (p *peer) getProgressTime(sentAt time.Duration) time.Duration {
 	now, progressAt := getElapsed(), p.progress.getProgressTime(sentAt)
@@ -88,10 +77,9 @@ func (p *peer) getProgressTime(sentAt time.Duration) time.Duration {
 	return progressAt
 }
 
-// recordCallProgress requires c.mutex. A ping is no progress, and neither is a call of wire.ClassProbe:
-// a peer that receives nothing still ends its long polls, which would extend the timeouts of all other calls to it.
+// recordCallProgress requires c.mutex. A ping is no progress.
 func (c *clientConnection) recordCallProgress(callID uint64, now time.Duration) {
-	if call, _ := c.pending.findCall(callID); call.done != nil && c.class != wire.ClassProbe {
+	if call := c.pending[callID]; call.done != nil {
 		c.peer.progress.addEvent(call.startedAt, now)
 	}
 }
@@ -124,11 +112,44 @@ func (p *poolState) getSilenceLimit(now time.Duration) time.Duration {
 	return minSilence
 }
 
-// ReportProgress restarts the client's timeout for a request that waits for bounded work.
-func (r Responder) ReportProgress() {
-	if r.IsExpected() {
-		r.connection.reportPartialRequest(r.callID)
+// handlerWatch times the handler calls of a server connection. The connection's mutex guards it.
+type handlerWatch struct {
+	timer                  *time.Timer
+	isTimerSet, isHandling bool
+	// requestSize and duration describe the present handler call. duration advances with the timer.
+	requestSize int
+	duration    time.Duration
+}
+
+// watchHandler requires c.mutex. It sets the timer at most once in each noticeInterval.
+func (c *serverConnection) watchHandler(requestSize int) {
+	w := &c.watch
+	w.isHandling, w.requestSize, w.duration = true, requestSize, 0
+	switch {
+	case w.timer == nil:
+		w.timer = time.AfterFunc(noticeInterval, c.checkHandler)
+	case !w.isTimerSet:
+		w.timer.Reset(noticeInterval)
 	}
+	w.isTimerSet = true
+}
+
+func (c *serverConnection) checkHandler() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	w := &c.watch
+	w.duration += noticeInterval
+	expectedDuration := time.Duration(w.requestSize) * handlingTimePerByte
+	w.isTimerSet = w.isHandling && !c.closed && w.duration <= expectedDuration+maxBusyTime
+	if !w.isTimerSet {
+		return
+	}
+	w.timer.Reset(noticeInterval)
+	var notice progressNotice
+	if w.duration <= expectedDuration {
+		notice.callID = c.inlineCallID
+	}
+	c.queueNotice(&notice)
 }
 
 // reportPartialRequest tells the client that further bytes of the call callID have arrived.

@@ -86,18 +86,6 @@ func TestProgressOfLaterCallDoesNotCount(t *testing.T) {
 	require.Equal(t, 4*time.Second, log.getProgressTime(3*time.Second))
 }
 
-func TestEndOfALongPollIsNoProgress(t *testing.T) {
-	for class, isProgress := range map[wire.TrafficClass]bool{wire.ClassProbe: false, wire.ClassForeground: true} {
-		handler, resume := newBlockingHandler(t)
-		f, result := startFixture(t, handler), make(chan error, 1)
-		f.pool.Call("server", class, &testMessage{kind: 1}, &testMessage{}, func(err error) { result <- err })
-		time.Sleep(2 * noticeInterval)
-		resume()
-		require.NoError(t, receiveValue(t, result))
-		require.Equal(t, isProgress, f.pool.getPeer("server").progress.getProgressTime(getElapsed()) > 0, "class %v", class)
-	}
-}
-
 func TestEndOfOwnPauseCountsAsProgress(t *testing.T) {
 	pool := NewPool(PoolConfig[string]{})
 	require.Zero(t, pool.GetProgressTime("server", 0))

@@ -29,21 +29,14 @@ const (
 // so while it blocks, later requests and the replies of earlier handler calls wait. It owns payload.
 type Handler func(kind wire.Kind, payload []byte, responder Responder)
 
-// Acceptor returns the handler of a new connection. Its error reaches the client; one that wraps wire.ErrPermission stays recognizable.
-// ctx ends when the connection does.
-type Acceptor func(ctx context.Context, state tls.ConnectionState, class wire.TrafficClass) (Handler, error)
-
-type remoteAddressKey struct{}
-
-// GetRemoteAddress returns the client's address from the context of an Acceptor.
-func GetRemoteAddress(ctx context.Context) string { return fmt.Sprint(ctx.Value(remoteAddressKey{})) }
-
 // ServerConfig configures a Server. A zero timeout or limit selects the default.
 type ServerConfig struct {
 	// TLS authenticates both sides. The server sets the ALPN names on a copy.
 	TLS *tls.Config
-	// Accept may block for up to HandshakeTimeout.
-	Accept Acceptor
+	// Accept returns the handler of a new connection, and may block for up to HandshakeTimeout.
+	// Its error reaches the client; one that wraps wire.ErrPermission stays recognizable.
+	// ctx ends when the connection does.
+	Accept func(ctx context.Context, state tls.ConnectionState, class wire.TrafficClass) (Handler, error)
 	// HandshakeTimeout covers the TLS handshake and Accept.
 	HandshakeTimeout time.Duration
 	// IdleTimeout is the time without a request after which the client is asked to close.
@@ -70,7 +63,6 @@ type Server struct {
 	mutex           sync.Mutex
 	connections     sync.WaitGroup
 	connectionCount atomic.Int64
-	watcher         handlerWatcher
 }
 
 // NewServer returns a server that is not listening yet.
@@ -133,9 +125,9 @@ func (s *Server) startConnection(connection net.Conn) {
 }
 
 func (s *Server) serveConnection(connection net.Conn) error {
-	ctx, cancel := context.WithCancel(context.WithValue(s.ctx, remoteAddressKey{}, connection.RemoteAddr()))
+	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	c := newServerConnection(newStream(connection, s.config.TLS, tls.Server), &s.watcher, cancel)
+	c := newServerConnection(newStream(connection, s.config.TLS, tls.Server), cancel)
 	context.AfterFunc(ctx, c.close)
 
 	timeout := time.AfterFunc(s.config.HandshakeTimeout, cancel)

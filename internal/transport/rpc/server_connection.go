@@ -28,13 +28,6 @@ type Responder struct {
 	connection  *serverConnection
 	callID      uint64
 	requestSize int
-	observe     func(reply codec.Value, err error)
-}
-
-// WithObserver returns a Responder that first passes the answer to observe, which must not block or retain it.
-func (r Responder) WithObserver(observe func(reply codec.Value, err error)) Responder {
-	r.observe = observe
-	return r
 }
 
 // IsExpected reports whether the client waits for an answer. If not, Reply and Fail are optional and do nothing.
@@ -45,9 +38,6 @@ func (r Responder) GetVersion() wire.Version { return r.connection.stream.versio
 
 // Reply sends reply, which it encodes before it returns.
 func (r Responder) Reply(reply codec.Value) {
-	if r.observe != nil {
-		r.observe(reply, nil)
-	}
 	if r.IsExpected() {
 		r.connection.finishRequest(r, header{frameType: frameReply, callID: r.callID}, reply)
 	}
@@ -56,9 +46,6 @@ func (r Responder) Reply(reply codec.Value) {
 // Fail makes the call fail with ErrRemote and the text of err. The client's error
 // also wraps wire.ErrPermission, codec.ErrMalformed or ErrOverloaded if err does.
 func (r Responder) Fail(err error) {
-	if r.observe != nil {
-		r.observe(nil, err)
-	}
 	if r.IsExpected() {
 		h, message := encodeError(r.callID, err)
 		r.connection.finishRequest(r, h, message)
@@ -88,8 +75,8 @@ type serverConnection struct {
 	idlePeriods int
 }
 
-func newServerConnection(s *stream, watcher *handlerWatcher, cancel func()) *serverConnection {
-	c := &serverConnection{stream: s, cancel: cancel, watch: handlerWatch{watcher: watcher}}
+func newServerConnection(s *stream, cancel func()) *serverConnection {
+	c := &serverConnection{stream: s, cancel: cancel}
 	c.hasCapacity.L = &c.mutex
 	c.runWriter = c.writeQueued
 	return c
@@ -168,7 +155,6 @@ func (c *serverConnection) waitForCapacity() error {
 	}
 	for !c.closed && (c.activeCount >= maxActiveRequests || c.activeBytes >= maxActiveRequestBytes ||
 		c.queue.byteCount >= replyBackpressureSize) {
-		c.queueNotice(new(progressNotice))
 		c.startWriter()
 		c.hasCapacity.Wait()
 	}

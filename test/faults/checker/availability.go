@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,8 +16,6 @@ const (
 	StallLimit = 15 * time.Second
 	// uploadReportDelay is the time for a stalled upload to stage its stripes, plus the second for which the status ignores them.
 	uploadReportDelay = 2 * time.Second
-	// slowServiceDuration is about half of the time after which a write without progress fails.
-	slowServiceDuration = 2 * time.Second
 	// toleratedCount is the number of members that writes must work without.
 	toleratedCount = record.MemberCount - record.WriteQuorum
 )
@@ -38,24 +35,6 @@ func (c *availabilityChecker) checkOperation(operation *record.Operation) {
 	}
 	if operation.Request.CancelAfter == 0 {
 		c.checkProgress(operation)
-		c.measureMargin(operation)
-	}
-}
-
-// measureMargin counts a slow operation that had a quorum. It is no rule, but shows how close a run came to a violation.
-func (c *availabilityChecker) measureMargin(operation *record.Operation) {
-	active := getActiveInterval(operation)
-	duration := time.Duration(active.end - active.start)
-	if duration <= min(c.report.SlowestService, slowServiceDuration) || c.mayFailWithAllNodes(operation, active) ||
-		c.countImpairedNodes(operation, active, false) > toleratedCount {
-		return
-	}
-	if duration > slowServiceDuration {
-		c.report.SlowServiceCount++
-	}
-	if duration > c.report.SlowestService {
-		c.report.SlowestService = duration
-		c.report.slowestOperation = fmt.Sprintf("%s in %s at %d", operation.Request.FormatName(), operation.Request.Allocation, active.start)
 	}
 }
 

@@ -3,7 +3,7 @@
 // It follows the promises and the documented API, and imports no code of the
 // system. One pass in the order of time checks versions and availability, and
 // distributes the operations to shard files by directory. A second pass checks
-// each directory's history, so memory depends on the size of a shard, and about 100 bytes for each write.
+// each directory's history, so memory depends only on the size of a shard.
 package checker
 
 import (
@@ -74,7 +74,6 @@ func scanRecord(directory string, options Options, faults *faultIndex, shards *s
 	availability, statuses := &availabilityChecker{faults, report}, newStatusChecker(faults, report)
 	allocations, catalog := newAllocationChecker(report), newCatalogChecker(report)
 	mounts := &mountChecker{report, map[string]*mountFile{}}
-	histories := &historyChecker{report, map[string]*watchedAllocation{}}
 	err := record.Scan(directory, record.Visitor{
 		OnInvoke: allocations.noteInvocation,
 		OnReturn: func(operation *record.Operation) {
@@ -82,7 +81,6 @@ func scanRecord(directory string, options Options, faults *faultIndex, shards *s
 			checkResponse(operation, report)
 			allocations.checkVersion(operation)
 			catalog.checkOperation(operation)
-			histories.noteOperation(operation)
 			if faults != nil {
 				availability.checkOperation(operation)
 				statuses.checkOperation(operation)
@@ -91,9 +89,7 @@ func scanRecord(directory string, options Options, faults *faultIndex, shards *s
 		},
 		OnInspection: allocations.noteInspection,
 		OnMount:      mounts.noteOperation,
-		OnHistory:    histories.noteReport,
 	})
-	histories.checkAllocations()
 	if faults != nil {
 		availability.checkFailedActions()
 	}

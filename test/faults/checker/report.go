@@ -39,8 +39,6 @@ const (
 	RuleLowRedundancy     Rule = "P2 acknowledged content unreadable after 1 further loss"
 	RuleMissedConflict    Rule = "P5 upload replaced a write that it overlapped"
 	RuleLostConflictCopy  Rule = "refused save has no conflict copy"
-	RuleWrongEvents       Rule = "watch missed, repeated or invented a change"
-	RuleWrongSnapshot     Rule = "snapshot differs from its version"
 	RuleEarlyPruning      Rule = "version pruned within its retention"
 	RuleLostAllocation    Rule = "P1 allocation lost"
 	RuleRevivedAllocation Rule = "P1 deleted allocation exists"
@@ -65,8 +63,6 @@ const (
 	AppliedNodeOutage       = "status had to show a node outage"
 	AppliedControllerOutage = "status had to show a controller outage"
 	AppliedGatewayOutage    = "status had to show a gateway outage"
-	AppliedWatchedWrite     = "write had to have an event"
-	AppliedSnapshotFile     = "file of a snapshot had to match the events"
 	AppliedQuorumLoss       = "status had to be unavailable"
 )
 
@@ -94,15 +90,12 @@ type Report struct {
 	NoQuorumWriteCount int
 	// SlowestRefusal is the longest time for which a write ran without a quorum.
 	SlowestRefusal time.Duration
-	// SlowestService is the longest operation that had a quorum. SlowServiceCount of those exceeded slowServiceDuration.
-	SlowestService   time.Duration
-	SlowServiceCount int
 	// ReadBackDownCounts counts the allocations by the number of members that were down during the final reads.
 	ReadBackDownCounts map[int]int
 	ViolationCounts    map[Rule]int
 	Examples           map[Rule][]string
 
-	recordDirectory, slowestOperation string
+	recordDirectory string
 	// mutex guards what the second pass writes: DirectoryCount, FallbackSearchCount,
 	// AppliedRules, ViolationCounts, Examples and historyFileCount.
 	mutex            sync.Mutex
@@ -211,8 +204,6 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "applied rules: %s\n", formatCounts(r.AppliedRules))
 		fmt.Fprintf(output, "writes required to succeed on exactly 7 nodes: %d; required to fail: %d; longest without a quorum: %v\n",
 			r.BareQuorumWriteCount, r.NoQuorumWriteCount, r.SlowestRefusal.Round(time.Millisecond))
-		fmt.Fprintf(output, "operations with a quorum that took over %v: %d; longest: %v (%s)\n",
-			slowServiceDuration, r.SlowServiceCount, r.SlowestService.Round(time.Millisecond), r.slowestOperation)
 	} else {
 		fmt.Fprintln(output, "the record has no fault timeline, so availability (P6) and the status were not checked")
 	}

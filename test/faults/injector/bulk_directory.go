@@ -6,13 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 )
 
-const (
-	bulkFlag         = "--bulk-dir"
-	oneDeviceEpisode = "one-device"
-)
+const bulkFlag = "--bulk-dir"
 
 func (p *process) getBulkDirectory() string { return filepath.Join(p.dataDirectory, "bulk") }
 
@@ -46,41 +42,4 @@ func (i *injector) requireBulkSegments(context.Context) error {
 		return errors.New("no fragment is in a bulk directory; raise --large-percent or --duration")
 	}
 	return nil
-}
-
-// loseOneDevice gives one node an old or empty main device, and then another node such a bulk device.
-func (i *injector) loseOneDevice() {
-	for _, device := range []string{"main", "bulk"} {
-		node, isEmpty := i.drawProcesses(i.nodes, 1, 1)[0], i.random.IntN(2) == 0
-		i.copyDisks(node)
-		i.sleepBetween(500*time.Millisecond, 2*time.Second)
-		i.killProcess(node)
-		i.logEvent("  replace the %s device of %s; empty: %t", device, node.name, isEmpty)
-		i.runStep(func(context.Context) error { return combineDevices(node, device, isEmpty) })
-		i.replaceDisk(node, getImagePath(node))
-		i.healAllFaults()
-		i.waitForRepair()
-	}
-}
-
-// combineDevices moves the node's other device into its image. For an empty one, it follows the procedure of docs/disks.md.
-func combineDevices(node *process, lostDevice string, isEmpty bool) error {
-	image, keptDevice := getImagePath(node), map[string]string{"main": "bulk", "bulk": "main"}[lostDevice]
-	stores, err := filepath.Glob(filepath.Join(node.getBulkDirectory(), "bulk-*"))
-	keptPath := filepath.Join(image, keptDevice)
-	if err := errors.Join(err, os.RemoveAll(keptPath), os.Rename(filepath.Join(node.dataDirectory, keptDevice), keptPath)); err != nil {
-		return err
-	}
-	if !isEmpty {
-		return nil
-	}
-	err = os.RemoveAll(filepath.Join(image, lostDevice))
-	for _, store := range stores {
-		if path := filepath.Join(image, "bulk", filepath.Base(store)); lostDevice == "bulk" {
-			err = errors.Join(err, os.MkdirAll(path, 0o700))
-		} else {
-			err = errors.Join(err, os.Rename(path, filepath.Join(image, "bulk", "store.unusable-"+filepath.Base(store))))
-		}
-	}
-	return err
 }

@@ -28,8 +28,6 @@ var episodes = append([]episode{
 	{"wipe", false, (*injector).wipeNode, []string{"wipe node"}},
 	{"old-disk", false, (*injector).restoreOldDisk, []string{"old-disk node"}},
 	{"wipe-four", false, (*injector).wipeFourNodes, []string{"wipe node"}},
-	{oneDeviceEpisode, false, (*injector).loseOneDevice, []string{"old-disk node"}},
-	{"full-domain", false, (*injector).loseDomainOfFullCluster, []string{"add node", "remove lost node"}},
 	{"kill-all", false, (*injector).killEverything, []string{"group-kill"}},
 	{"overload", false, (*injector).overloadAllocation, nil},
 	{"each-role", false, (*injector).disableEachRole, []string{"kill gateway", checker.AppliedNodeOutage, checker.AppliedControllerOutage}},
@@ -66,7 +64,7 @@ func ListEpisodes() (names []string) {
 }
 
 func listExpectedCounts(selected []episode) []string {
-	names := append(slices.Clone(expectedOperations), checker.AppliedWatchedWrite)
+	names := slices.Clone(expectedOperations)
 	for _, candidate := range selected {
 		names = append(names, candidate.expectedCounts...)
 	}

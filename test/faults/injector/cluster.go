@@ -40,9 +40,6 @@ type cluster struct {
 	clientConfig        string
 	spreads             bool
 	usesBulkDirectories bool
-	// capacity and failureDomains are flags of the nodes, unless they are empty.
-	capacity       string
-	failureDomains map[*process]string
 	// observer is never subject to a fault.
 	observer *client.Client
 }
@@ -59,7 +56,7 @@ func (c *cluster) getWorkloads() []*process { return slices.Concat(c.clients, c.
 func createCluster(config Config) (c *cluster, err error) {
 	c = &cluster{
 		clientConfig: filepath.Join(config.Directory, "credentials", "client.toml"),
-		spreads:      config.Spreads, usesBulkDirectories: config.UsesBulkDirectories, capacity: config.Capacity,
+		spreads:      config.Spreads, usesBulkDirectories: config.UsesBulkDirectories,
 	}
 	if IsRouter() {
 		if c.network, err = newNetwork(); err != nil {
@@ -130,12 +127,6 @@ func (c *cluster) makeServerArguments(server *process) []string {
 		arguments = append(arguments, "--data-dir", filepath.Join(server.dataDirectory, "main"), bulkFlag, server.getBulkDirectory())
 	} else {
 		arguments = append(arguments, "--data-dir", server.dataDirectory)
-	}
-	if server.role == roleNode && c.capacity != "" {
-		arguments = append(arguments, "--capacity", c.capacity)
-	}
-	if domain := c.failureDomains[server]; domain != "" {
-		arguments = append(arguments, "--failure-domain", domain)
 	}
 	if server.role == roleController {
 		peers := joinTexts(c.controllers, func(p *process) string { return p.name + "=" + p.addresses[1] })

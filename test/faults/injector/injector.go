@@ -37,8 +37,6 @@ type Config struct {
 	Spreads bool
 	// UsesBulkDirectories starts every node with --bulk-dir.
 	UsesBulkDirectories bool
-	// Capacity, if set, is the --capacity of every node.
-	Capacity string
 	// Episodes selects from ListEpisodes.
 	Episodes       []string
 	Duration       time.Duration
@@ -118,18 +116,12 @@ func (i *injector) startObservers(context.Context) (err error) {
 
 func (i *injector) runEpisodes() {
 	selected := slices.DeleteFunc(slices.Clone(episodes), func(candidate episode) bool {
-		return !slices.Contains(i.config.Episodes, candidate.name) || (candidate.needsPartitions && i.network == nil) ||
-			(candidate.name == oneDeviceEpisode && !i.usesBulkDirectories)
+		return !slices.Contains(i.config.Episodes, candidate.name) || (candidate.needsPartitions && i.network == nil)
 	})
 	if len(selected) == 0 {
-		i.err = errors.New("every selected episode needs partitions or --bulk-dirs")
+		i.err = errors.New("every selected episode needs partitions")
 	}
 	i.timeline.ExpectedCounts = listExpectedCounts(selected)
-	if i.config.Spreads && i.err == nil {
-		ctx, cancel := context.WithCancel(i.ctx)
-		defer cancel()
-		go workload.AlternatePlacements(ctx, i.observer)
-	}
 	start := time.Now()
 	for round := 0; i.err == nil; round++ {
 		for _, next := range shuffleElements(i.random, selected) {
@@ -205,15 +197,9 @@ func (i *injector) verifyFinalState() {
 	}
 	if i.config.Spreads {
 		i.runStep(i.requireSpreadContent)
-		i.requireNoLeak()
 	}
 	i.runStep(func(ctx context.Context) error {
 		_, err := workload.RecordConvergence(ctx, i.observer, i.config.GetRecordDirectory())
-		return err
-	})
-	i.runStep(func(ctx context.Context) error {
-		snapshotCount, err := workload.RecordSnapshots(ctx, i.observer, i.config.GetRecordDirectory())
-		i.logEvent("  read %d snapshots", snapshotCount)
 		return err
 	})
 	i.runStep(func(context.Context) error {
@@ -225,6 +211,23 @@ func (i *injector) verifyFinalState() {
 		// Its duration grows with the record, so only each read has a timeout.
 		return workload.RecordReadBack(i.ctx, i.observer, i.config.GetRecordDirectory())
 	})
+}
+
+// requireSpreadContent fails a run in which every save has fallen back to its allocation's own group.
+func (i *injector) requireSpreadContent(ctx context.Context) error {
+	var spreadBytes, storedBytes int64
+	for _, name := range workload.ListAllocations() {
+		summary, err := i.observer.Allocation(name).GetSummary(ctx)
+		if err != nil {
+			return err
+		}
+		spreadBytes, storedBytes = spreadBytes+summary.SpreadByteCount, storedBytes+summary.StoredByteCount
+	}
+	i.logEvent("  %d of %d stored bytes are in data allocations", spreadBytes, storedBytes)
+	if spreadBytes == 0 {
+		return errors.New("no content is in a data allocation")
+	}
+	return nil
 }
 
 // finishRun stops all processes and writes the timeline.

@@ -17,7 +17,6 @@ type Event struct {
 	Response   *Response       `json:"response,omitempty"`
 	Inspection *Inspection     `json:"inspection,omitempty"`
 	Mount      *MountOperation `json:"mount,omitempty"`
-	History    *HistoryReport  `json:"history,omitempty"`
 }
 
 // Header starts each file.

@@ -5,7 +5,6 @@
 package record
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -105,11 +104,6 @@ func (c Change) HasSource() bool { return c.Kind == KindRename || c.Kind == Kind
 type Directory struct {
 	Allocation string `json:"allocation"`
 	Name       string `json:"directory"`
-}
-
-// FormatPath returns the stored name of the directory's path with that index.
-func (d Directory) FormatPath(path int) string {
-	return fmt.Sprintf("%s/%d", d.Name, path)
 }
 
 // Request is what a client sends.

@@ -25,7 +25,6 @@ type Visitor struct {
 	OnReturn     func(*Operation)
 	OnInspection func(*Inspection)
 	OnMount      func(*MountOperation)
-	OnHistory    func(*HistoryReport)
 }
 
 // source is the unread part of one file.
@@ -165,8 +164,6 @@ func (m *merger) visitEvent(file *source, event *Event) error {
 		m.visitor.OnInspection(event.Inspection)
 	case event.Mount != nil && m.visitor.OnMount != nil:
 		m.visitor.OnMount(event.Mount)
-	case event.History != nil && m.visitor.OnHistory != nil:
-		m.visitor.OnHistory(event.History)
 	}
 	return nil
 }

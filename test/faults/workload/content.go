@@ -125,10 +125,14 @@ func addListedFile(response *record.Response, directory record.Directory, name s
 		firstPath = response.Files[len(response.Files)-1].Path + 1
 	}
 	for file.Path = firstPath; file.Path < record.PathCount; file.Path++ {
-		if name == directory.FormatPath(file.Path) {
+		if name == formatPath(directory, file.Path) {
 			response.Files = append(response.Files, file)
 			return
 		}
 	}
 	response.Corruption = fmt.Sprintf("entry %q was never written, or is out of order", name)
+}
+
+func formatPath(directory record.Directory, path int) string {
+	return fmt.Sprintf("%s/%d", directory.Name, path)
 }

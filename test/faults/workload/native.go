@@ -32,7 +32,7 @@ func (nativeFrontend) classifyError(err error) record.Outcome {
 		return record.OutcomeAllocationExists
 	case errors.Is(err, client.ErrAllocationNotFound):
 		return record.OutcomeNoAllocation
-	case errors.Is(err, client.ErrVersionPruned) && !errors.Is(err, client.ErrUnavailable):
+	case errors.Is(err, client.ErrVersionPruned):
 		return record.OutcomePruned
 	case errors.Is(err, client.ErrNotFound):
 		return record.OutcomeNotFound
@@ -53,7 +53,7 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 		return executeNativeRead(ctx, allocation, request)
 	}
 	change := request.Changes[0]
-	path, condition := request.FormatPath(change.Path), findCondition(request, change.Path)
+	path, condition := formatPath(request.Directory, change.Path), findCondition(request, change.Path)
 	response.Outcome = record.OutcomeOK
 	switch request.Kind {
 	case record.KindPut:
@@ -64,7 +64,7 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 		return makePutResponse(change.Value, result.ETag, result.Version), err
 	case record.KindCopy:
 		options := client.CopyOptions{Source: findCondition(request, change.Source), Target: condition}
-		result, err := allocation.Copy(ctx, request.FormatPath(change.Source), path, options)
+		result, err := allocation.Copy(ctx, formatPath(request.Directory, change.Source), path, options)
 		response.Version = result.Version
 		return response, err
 	case record.KindRestore:
@@ -77,7 +77,7 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 		response.Version, err = allocation.Delete(ctx, path, client.DeleteOptions{Condition: condition, IgnoreMissing: change.IgnoreMissing})
 	case record.KindRename:
 		options := client.RenameOptions{Source: findCondition(request, change.Source), Target: condition}
-		response.Version, err = allocation.Rename(ctx, request.FormatPath(change.Source), path, options)
+		response.Version, err = allocation.Rename(ctx, formatPath(request.Directory, change.Source), path, options)
 	default:
 		response.Version, err = commitBatch(ctx, allocation, request)
 	}
@@ -150,10 +150,10 @@ func commitBatch(ctx context.Context, allocation *client.Allocation, request *re
 	batch := allocation.NewBatch()
 	defer batch.Abort()
 	for _, condition := range request.Conditions {
-		batch.RequirePath(request.FormatPath(condition.Path), findCondition(request, condition.Path))
+		batch.RequirePath(formatPath(request.Directory, condition.Path), findCondition(request, condition.Path))
 	}
 	for _, change := range request.Changes {
-		switch path := request.FormatPath(change.Path); change.Kind {
+		switch path := formatPath(request.Directory, change.Path); change.Kind {
 		case record.KindPut:
 			if err := batch.Put(ctx, path, newContentReader(change.Value), makePutOptions(change.Value, client.Condition{})); err != nil {
 				return 0, err
@@ -161,16 +161,16 @@ func commitBatch(ctx context.Context, allocation *client.Allocation, request *re
 		case record.KindDelete:
 			batch.Delete(path, client.DeleteOptions{IgnoreMissing: change.IgnoreMissing})
 		case record.KindCopy:
-			batch.Copy(request.FormatPath(change.Source), path, client.CopyOptions{})
+			batch.Copy(formatPath(request.Directory, change.Source), path, client.CopyOptions{})
 		default:
-			batch.Rename(request.FormatPath(change.Source), path, client.RenameOptions{})
+			batch.Rename(formatPath(request.Directory, change.Source), path, client.RenameOptions{})
 		}
 	}
 	return batch.Commit(ctx)
 }
 
 func executeNativeRead(ctx context.Context, allocation *client.Allocation, request *record.Request) (response record.Response, err error) {
-	path := request.FormatPath(request.Path)
+	path := formatPath(request.Directory, request.Path)
 	convertInfo := func(info client.FileInfo) record.File {
 		return makeFile(request.Path, info.ETag, info.Size, info.Version)
 	}

@@ -67,7 +67,7 @@ func (f s3Frontend) executeRequest(ctx context.Context, request *record.Request)
 		return f.listObjects(ctx, request)
 	case record.KindStat:
 		output, err := f.client.HeadObject(ctx, &s3.HeadObjectInput{
-			Bucket: &request.Allocation, Key: new(request.FormatPath(request.Path)),
+			Bucket: &request.Allocation, Key: new(formatPath(request.Directory, request.Path)),
 		})
 		if err != nil {
 			return record.Response{}, err
@@ -81,7 +81,7 @@ func (f s3Frontend) executeRequest(ctx context.Context, request *record.Request)
 
 func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (record.Response, error) {
 	change := request.Changes[0]
-	key := new(request.FormatPath(change.Path))
+	key := new(formatPath(request.Directory, change.Path))
 	var ifMatch, ifNoneMatch *string
 	switch condition := findCondition(request, change.Path); {
 	case condition.IfAbsent:
@@ -96,7 +96,7 @@ func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (
 		_, err := f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &request.Allocation, Key: key, IfMatch: ifMatch})
 		return record.Response{Outcome: record.OutcomeOK}, err
 	case record.KindCopy:
-		source := request.Allocation + "/" + request.FormatPath(change.Source)
+		source := request.Allocation + "/" + formatPath(request.Directory, change.Source)
 		_, err := f.client.CopyObject(ctx, &s3.CopyObjectInput{
 			Bucket: &request.Allocation, Key: key, CopySource: &source, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
 		})
@@ -152,7 +152,7 @@ func (f s3Frontend) uploadParts(
 }
 
 func (f s3Frontend) getObject(ctx context.Context, request *record.Request) (record.Response, error) {
-	input := &s3.GetObjectInput{Bucket: &request.Allocation, Key: new(request.FormatPath(request.Path))}
+	input := &s3.GetObjectInput{Bucket: &request.Allocation, Key: new(formatPath(request.Directory, request.Path))}
 	if request.Kind == record.KindGetRange {
 		input.Range = new(fmt.Sprintf("bytes=%d-%d", request.Offset, request.Offset+request.Length-1))
 	}

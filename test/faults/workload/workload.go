@@ -99,6 +99,24 @@ func CreateAllocations(ctx context.Context, connection *client.Client) error {
 	return nil
 }
 
+// SpreadAllocations returns once each of the workload's allocations has data allocations.
+func SpreadAllocations(ctx context.Context, connection *client.Client) error {
+	var group errgroup.Group
+	for _, name := range ListAllocations() {
+		group.Go(func() error {
+			allocation := connection.Allocation(name)
+			return RetryUntilSuccess(ctx, func() error {
+				if inspection, err := allocation.Inspect(ctx); err != nil || len(inspection.DataGroups) > 0 {
+					return err
+				}
+				err := allocation.UpdateSettings(ctx, client.SettingsUpdate{Placement: new(client.PlacementSpread)})
+				return errors.Join(err, fmt.Errorf("allocation %s has no data allocation", name))
+			})
+		})
+	}
+	return group.Wait()
+}
+
 // WaitForGateway returns once the gateway at endpoint has served each allocation, and so no longer needs the controllers.
 func WaitForGateway(ctx context.Context, clientConfig, endpoint string) error {
 	config, err := client.LoadConfig(clientConfig)
@@ -155,8 +173,6 @@ func RunClient(ctx context.Context, config Config, index int, onReady func()) er
 		group.Go(func() error { return shared.runWorker(ctx, workerIndex) })
 	}
 	group.Go(func() error { return shared.runAllocationWorker(ctx) })
-	group.Go(func() error { return shared.runWatcher(ctx) })
-	group.Go(func() error { return shared.runSnapshotWorker(ctx) })
 	return errors.Join(group.Wait(), writer.Close())
 }
 

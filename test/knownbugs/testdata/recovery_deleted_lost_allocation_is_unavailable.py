@@ -2,7 +2,7 @@
 
 Steps:
 1. Write to `lost` through the gateway, and pause the gateway, so that it misses the next maps. CONTROL=1 omits the pause.
-2. Remove 5 nodes, and delete `lost` with --force. Its group is deleted too. Restart the other 5 nodes.
+2. Remove 5 nodes, and delete `lost` with --force.
 3. Kill the controllers, resume the gateway, and read through it.
 
 Expected: status 404.
@@ -23,8 +23,6 @@ with start_cluster() as cluster:
     kill_processes(cluster, *range(5))
     cluster.require_cli("nodes", "remove", "--force", *(f"node-{index}" for index in range(5)))
     cluster.require_cli("allocation", "delete", "--force", "lost")
-    kill_processes(cluster, *range(5, 10))
-    cluster.start(*range(5, 10))
     if IS_CONTROL:
         time.sleep(2)
     else:

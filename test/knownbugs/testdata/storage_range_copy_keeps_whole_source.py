@@ -1,9 +1,9 @@
-"""A copied range of 5 MiB keeps the whole blob of its source after the source is deleted and pruned.
+"""A copied range keeps all fragments of its source after the source is deleted and pruned.
 
 Steps: in a bucket with a retention of 1 s and a quota of 100 MiB, three times: store a file of 60 MiB, copy its first
-5 MiB to another key with UploadPartCopy, and delete the large file. The bucket then has 15 MiB.
+1 KiB to another key with UploadPartCopy, and delete the large file. The bucket then has 3 KiB.
 Expected: the space of the expired versions is freed, apart from the copied stripes: under 100 MiB on all nodes within 50 s.
-CONTROL=1 stores the 5 MiB with PutObject instead.
+CONTROL=1 stores the 1 KiB with PutObject instead.
 """
 
 import json
@@ -14,7 +14,7 @@ from lib.harness import IS_CONTROL, S3Client, check_promise, find_all_text, requ
 from lib.processes import get_status
 
 FILE_SIZE = 60 << 20
-RANGE_SIZE = 5 << 20
+RANGE_SIZE = 1024
 MAX_USED_BYTES = 100 << 20
 
 

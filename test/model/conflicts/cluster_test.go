@@ -68,8 +68,6 @@ type cluster struct {
 	decided chain
 	// decidedVersions has the length of decided at each time. The present time is its length.
 	decidedVersions []int
-	// observeAccept, unless nil, runs for each member that accepts the history of a term.
-	observeAccept func(t *term, slot int)
 }
 
 func newCluster(seed uint64, rule variant) *cluster {
@@ -133,9 +131,6 @@ func (c *cluster) deliverHistory(t *term, withCertificate bool) {
 			}
 		}
 		m.extendLog(c.getTime())
-		if c.observeAccept != nil {
-			c.observeAccept(t, slot)
-		}
 	}
 	if version := t.findDecidable(0); version > len(c.decided) {
 		c.decided = t.history[:version]

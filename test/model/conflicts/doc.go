@@ -4,8 +4,5 @@
 // a write of any earlier start time a base version that includes every batch acknowledged by then, unless it reports
 // its uncertainty, and that never includes a batch created later. Recoveries use an oracle, because test/model checks them.
 //
-// A second test adds saves whose stripes are staged beside the read of their base version, and confirmed by the replies to Accept.
-// Each acknowledged one must have overlapped no write of its path, and have had W holders of each stripe since its batch was created.
-//
 //	go test ./test/model/conflicts -schedules 1000000
 package conflicts

@@ -19,8 +19,6 @@ type disk struct {
 	records                   map[string][]byte
 	catalog                   map[cluster.AllocationID]api.CatalogEntry
 	replicas                  map[cluster.GroupID]replica
-	// pause stands for the sealed shards.
-	pause state.RepairPause
 }
 
 func (s *simulation) newDisk() *disk {
@@ -58,8 +56,6 @@ type node struct {
 	image                  *disk
 	// hasOldDisk is set from a return to image until the next registration.
 	hasOldDisk, isDeclaredLost bool
-	// hasUnnoticedOldDisk means that an old disk has registered as current, on a state that was as old.
-	hasUnnoticedOldDisk bool
 
 	// keeper is nil while the process is stopped.
 	keeper       *api.RecordKeeper
@@ -107,7 +103,7 @@ func (n *node) tryRegistration() {
 	if !c.admitCall(n, recovery.DescribeRegistration(n.id, request)) {
 		return
 	}
-	readable, readableIfNoticed := n.listReadableHistories(), n.listReadableWithoutUnnoticedDisk()
+	readable := n.listReadableHistories()
 	lostState, err := c.registerNode(n, request.Proof)
 	if err != nil {
 		return
@@ -115,22 +111,12 @@ func (n *node) tryRegistration() {
 	if d != n.latest {
 		n.other = n.latest
 	}
-	n.hasUnnoticedOldDisk = (n.hasOldDisk || n.hasUnnoticedOldDisk) && !lostState
 	d.incarnation, n.latest, n.isRegistered, n.hasOldDisk = request.Proof.Incarnation, d, true, false
 	n.applyMap(c.buildMap(n))
 	if lostState {
 		n.recordEvent("registered lost state", n.id)
-		readable = readableIfNoticed
 	}
 	n.checkHistoriesStayReadable(readable, fmt.Sprint("the registration of node ", n.id))
-}
-
-// listReadableWithoutUnnoticedDisk omits the vote of n if it has mounted an unnoticed old disk, which the controllers may end.
-// All other checks count that disk as current.
-func (n *node) listReadableWithoutUnnoticedDisk() []cluster.GroupID {
-	defer func(hadOldDisk bool) { n.hasOldDisk = hadOldDisk }(n.hasOldDisk)
-	n.hasOldDisk = n.hasOldDisk || (n.hasUnnoticedOldDisk && n.mounted == n.latest)
-	return n.listReadableHistories()
 }
 
 func (n *node) sendHeartbeat() (isRunning bool) {
@@ -147,7 +133,6 @@ func (n *node) sendHeartbeat() (isRunning bool) {
 func (n *node) applyMap(delta *api.MapDelta) {
 	n.keeper.RecordDelta(delta)
 	n.keeper.Store()
-	n.mounted.pause = n.leader.state.Header.GetRepairPause()
 	n.position, n.groups = delta.GetPosition(), map[cluster.GroupID]*cluster.Group{}
 	for _, group := range delta.Groups {
 		n.groups[group.ID] = group

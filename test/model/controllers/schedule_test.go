@@ -19,13 +19,9 @@ import (
 )
 
 const (
-	stepCount = 80
-	// revocationStepCount further steps also draw hideRevocation.
-	revocationStepCount = 30
-	// creationStepCount further steps also draw hideCreation.
-	creationStepCount = 15
-	nameCount         = 6
-	replaceAfter      = 3 * time.Minute
+	stepCount    = 80
+	nameCount    = 6
+	replaceAfter = 3 * time.Minute
 )
 
 var nodeCounts = []int{10, 11, 12, 14, 16, 20, 24}
@@ -43,13 +39,11 @@ type simulation struct {
 	histories map[cluster.GroupID]history
 	// allocations has the acknowledged holder of each name, or zero.
 	allocations [nameCount]api.Allocation
-	changes     []*controlChange
-	creations   []*creation
 	trace       []string
 	eventCounts map[string]int
 }
 
-func newSimulation(t *testing.T, seed uint64) *simulation {
+func runSchedule(t *testing.T, seed uint64) *simulation {
 	s := &simulation{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1_800_000_000, 0).UTC(),
 		histories: map[cluster.GroupID]history{}, eventCounts: map[string]int{},
@@ -60,28 +54,15 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 	}
 	s.runAllNodes()
 	s.copyController()
-	return s
-}
-
-func runSchedule(t *testing.T, seed uint64) *simulation {
-	s := newSimulation(t, seed)
 	steps := []func(){
 		s.createAllocation, s.createAllocation, s.createAllocation, s.deleteAllocation, s.writeAllGroups, s.writeAllGroups,
 		s.runSomeNodes, s.runSomeNodes, s.runSomeNodes, s.runSomeNodes, s.moveSlots, s.moveSlots, s.restoreMounts,
 		s.drainNode, s.stopNodes, s.damageDisks, s.declareLosses, s.copyController, s.failController, s.hideLaterChanges,
 	}
-	for index := range stepCount + revocationStepCount + creationStepCount {
-		if index == stepCount {
-			steps = append(steps, s.hideRevocation, s.hideRevocation, s.hideRevocation, s.hideRevocation)
-		}
-		if index == stepCount+revocationStepCount {
-			steps = append(steps, s.hideCreation, s.hideCreation, s.hideCreation, s.hideCreation)
-		}
+	for range stepCount {
 		s.now = s.now.Add(time.Second)
 		chooseElement(s, steps)()
 		s.checkNames()
-		s.checkChanges()
-		s.checkCreations()
 		s.eventCounts[fmt.Sprint("phase ", recovery.GetPhase(s.leader.state))]++
 	}
 	s.checkConvergence()
@@ -146,8 +127,6 @@ func (s *simulation) runNodes(nodes []*node) {
 	for _, n := range nodes {
 		n.callLeader()
 		s.checkNames()
-		s.checkChanges()
-		s.checkCreations()
 	}
 	s.leader.advanceRecovery()
 }
@@ -166,10 +145,7 @@ func (s *simulation) runAllNodes() {
 	}
 }
 
-func (s *simulation) createAllocation() { s.createAllocationWithout(0) }
-
-// createAllocationWithout stops stoppedCount members after the placement. It returns nil unless the creation is acknowledged.
-func (s *simulation) createAllocationWithout(stoppedCount int) *creation {
+func (s *simulation) createAllocation() {
 	index, c := s.random.IntN(nameCount), s.leader
 	var created api.Allocation
 	err := c.commit(func(t *state.Transaction) (err error) {
@@ -177,7 +153,7 @@ func (s *simulation) createAllocationWithout(stoppedCount int) *creation {
 		return err
 	})
 	if err != nil {
-		return nil
+		return
 	}
 	// checkNames has shown that any earlier holder is unreadable.
 	s.allocations[index] = api.Allocation{}
@@ -186,27 +162,17 @@ func (s *simulation) createAllocationWithout(stoppedCount int) *creation {
 		s.reportViolation("the ID of the readable group %d is issued again", group.ID)
 	}
 	s.recordEvent("began a creation", created.Name, created.ID, group.GetNodes())
-	for _, member := range group.Members[:stoppedCount] {
-		s.getNode(member.Node).stopProcess()
-	}
 	if requiredCount := recovery.CountGroupRecorders(c.state); requiredCount > 0 && s.syncRunningNodes() < requiredCount {
-		return nil
+		return
 	}
 	for _, member := range group.Members {
 		if n := s.getNode(member.Node); n.isRegistered && n.groups[group.ID] == nil {
 			n.sendHeartbeat()
 		}
 	}
-	holders := s.writeGroup(group)
-	if holders == nil {
-		return nil
-	}
-	for _, holder := range holders {
+	for _, holder := range s.writeGroup(group) {
 		holder.mounted.catalog[created.ID], s.allocations[index] = api.CatalogEntry{Allocation: created}, created
 	}
-	acknowledged := &creation{allocation: created, holders: holders}
-	s.creations = append(s.creations, acknowledged)
-	return acknowledged
 }
 
 func (s *simulation) deleteAllocation() {
@@ -250,7 +216,7 @@ func (s *simulation) moveSlots() {
 	for range 1 + s.random.IntN(4) {
 		s.now = s.now.Add(replaceAfter / 2)
 		s.leader.reconcileGroups()
-		s.runNodes(s.listRegisteredNodes())
+		s.runNodes(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isRegistered }))
 	}
 }
 

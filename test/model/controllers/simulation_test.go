@@ -26,25 +26,6 @@ func TestRecoverySchedules(t *testing.T) {
 	}
 }
 
-// Late in a random schedule, few groups have the 10 running members that hideCreation needs.
-func TestHiddenCreationIsNotDenied(t *testing.T) {
-	for seed := range uint64(30) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := newSimulation(t, seed)
-			for range seed % 3 {
-				s.createAllocation()
-			}
-			// A creation fails if it draws an existing name.
-			for attempt := 0; attempt < 20 && s.eventCounts["hid a creation"] == 0; attempt++ {
-				s.hideCreation()
-			}
-			require.Contains(t, s.eventCounts, "hid a creation")
-			s.checkConvergence()
-		})
-	}
-}
-
 func TestSchedulesRepeatAndReachEveryEvent(t *testing.T) {
 	eventCounts := map[string]int{}
 	for seed := range uint64(15) {
@@ -57,6 +38,6 @@ func TestSchedulesRepeatAndReachEveryEvent(t *testing.T) {
 	}
 	require.Subset(t, slices.Collect(maps.Keys(eventCounts)), []string{
 		"wrote", "deleted", "erased", "moved a slot", "replaced a failed member", "registered lost state", "restored an old disk",
-		"restored a backup", "revoked", "hid a revocation", "declared lost, unlisted=false",
+		"restored a backup", "declared lost, unlisted=false",
 	})
 }

@@ -17,7 +17,6 @@ const (
 	DequeueBeforeDeletion       Variant = "an entry leaves the queue before its deletion is committed"
 	RelocationsShareID          Variant = "two relocations give their copies one ID"
 	RelocationWithoutComparison Variant = "a relocation does not compare the location that it replaces"
-	RelocationKeepsSource       Variant = "a relocation does not release its source"
 	AbsenceDeletes              Variant = "an owner that the catalog lacks loses its data allocations"
 	TombstoneDeletes            Variant = "a catalog tombstone deletes the data allocations"
 	OwnerOnlyInCatalog          Variant = "only the catalog names the owner of a data allocation"
@@ -39,7 +38,7 @@ func (v Variant) maySend(s *state, kind messageKind, id copyID) bool {
 	}
 	switch kind {
 	case messageReserve:
-		return id == savedCopy || (owner.content != noCopy && !s.isSent(messageReserve, id) && s.isSent(messageReserve, id-1))
+		return id == savedCopy || owner.content == savedCopy
 	case messagePut:
 		return owner.ranges[id] == rangeOpen || (v == StoreBeforeReservation && s.tentative.ranges[id] == rangeOpen)
 	case messagePublish:
@@ -58,13 +57,13 @@ func (v Variant) maySend(s *state, kind messageKind, id copyID) bool {
 }
 
 // applyToOwner evaluates a message below messagePut.
-func (v Variant) applyToOwner(o *ownerState, kind messageKind, id, source copyID) {
+func (v Variant) applyToOwner(o *ownerState, kind messageKind, id copyID) {
 	switch {
 	case o.isDeleted:
 	case kind == messageReserve && o.ranges[id] == rangeAbsent:
 		o.ranges[id] = rangeOpen
 	case kind == messagePublish:
-		v.publishCopy(o, id, source)
+		v.publishCopy(o, id)
 	case kind == messageDequeue && o.records[id] == recordQueued:
 		o.records[id] = recordReleased
 	case kind == messageCollectRange && o.ranges[id] == rangeSealed:
@@ -73,17 +72,15 @@ func (v Variant) applyToOwner(o *ownerState, kind messageKind, id, source copyID
 }
 
 // publishCopy is the put of the file for savedCopy, and a relocation for any other.
-func (v Variant) publishCopy(o *ownerState, id, source copyID) {
+func (v Variant) publishCopy(o *ownerState, id copyID) {
 	isReserved := o.ranges[id] == rangeOpen || (v == PublishAfterSeal && o.ranges[id] != rangeAbsent)
 	if !isReserved || (o.records[id] != recordAbsent && v != PublishReleasedBlob) {
 		return
 	}
 	switch {
 	case id == savedCopy && o.content == noCopy:
-	case id != savedCopy && (o.content == source || v == RelocationWithoutComparison):
-		if v != RelocationKeepsSource {
-			o.releaseCopy(source)
-		}
+	case id != savedCopy && (o.content == savedCopy || v == RelocationWithoutComparison):
+		o.records[savedCopy] = max(o.records[savedCopy], recordQueued)
 	default:
 		return
 	}
@@ -95,7 +92,7 @@ func (v Variant) publishFallback(o *ownerState) {
 	if o.isDeleted || o.content != noCopy || o.records[savedCopy] != recordAbsent {
 		return
 	}
-	o.content, o.hasLocalFragments = localCopy, true
+	o.content = localCopy
 	if v == FallbackReusesID {
 		o.records[savedCopy] = recordReferenced
 	}
@@ -103,15 +100,10 @@ func (v Variant) publishFallback(o *ownerState) {
 
 // releaseContent is the prune of the last reference.
 func (o *ownerState) releaseContent() {
-	o.releaseCopy(o.content)
-	o.content = noCopy
-}
-
-func (o *ownerState) releaseCopy(id copyID) {
-	if id < remoteCopyCount {
-		o.records[id] = max(o.records[id], recordQueued)
+	if o.content < remoteCopyCount {
+		o.records[o.content] = recordQueued
 	}
-	o.hasLocalFragments = o.hasLocalFragments && id != localCopy
+	o.content = noCopy
 }
 
 // sealRange is an expiry or an abort.

@@ -10,9 +10,7 @@
  * @typedef {"healthy" | "degraded" | "unavailable"} Health
  * @typedef {{kind: string, severity: Health, subject: string, description: string, next_step: string}} Finding
  * @typedef {{name: string, up: boolean, leader?: boolean}} Controller
- * @typedef {{loss: string, effect: string, rebuild: string, next_step: string}} Outage
- * @typedef {{health: Health, outage?: Outage, findings?: Finding[],
- *   controllers: Controller[], nodes_up: number, nodes_total: number, gateways_up: number,
+ * @typedef {{health: Health, findings?: Finding[], controllers: Controller[], nodes_up: number, nodes_total: number, gateways_up: number,
  *   gateways_total: number, allocations: number, groups: number, unavailable_allocations: number, used_bytes: number, capacity_bytes: number,
  *   tolerable_losses: number, tolerable_write_losses: number, down_nodes?: string[], slow_nodes?: string[]}} Status
  * @typedef {{status: Status, repair: Repair, nodes: StorageNode[], redundancy: number[],
@@ -28,20 +26,9 @@
 const TOKEN_ITEM = "token";
 const REQUEST_TIMEOUT_MS = 20_000;
 const SIGN_OUT_TIMEOUT_MS = 3000;
-export const CONTROLLER_NEXT_STEP = "Next step: open the dashboard of another controller, and check this one and your network.";
 
 /** The key was refused, or the session has ended. */
 export class AuthenticationError extends Error {}
-
-/**
- * Replaces the browser's own text, such as "signal timed out".
- * @param {unknown} error
- */
-function describeFetchError(error) {
-  if (error instanceof DOMException) return `The controller did not answer within ${REQUEST_TIMEOUT_MS / 1000} s. ${CONTROLLER_NEXT_STEP}`;
-  if (error instanceof SyntaxError) return "The answer came from another server. Next step: check the proxy in front of the controller.";
-  return `The controller cannot be reached. ${CONTROLLER_NEXT_STEP}`;
-}
 
 /**
  * @param {string} path
@@ -49,17 +36,12 @@ function describeFetchError(error) {
  */
 async function fetchJSON(path, options) {
   const headers = { Authorization: `Bearer ${getToken() ?? ""}` };
-  let response, body;
-  try {
-    response = await fetch(`api/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), ...options });
-    body = await response.json();
-  } catch (error) {
-    throw new Error(describeFetchError(error), { cause: error });
+  const response = await fetch(`api/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), ...options });
+  const body = await response.json();
+  if (!response.ok) {
+    throw response.status === 401 ? new AuthenticationError(body.error) : new Error(body.error);
   }
-  if (response.ok) return body;
-  if (response.status === 401) throw new AuthenticationError(body.error);
-  if (response.status !== 503) throw new Error(body.error);
-  throw new Error(`The cluster cannot answer this now. Next step: check that most controllers and nodes run. Details: ${body.error}`);
+  return body;
 }
 
 export const getToken = () => sessionStorage.getItem(TOKEN_ITEM);

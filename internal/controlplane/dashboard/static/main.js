@@ -1,6 +1,5 @@
 import {
   AuthenticationError,
-  CONTROLLER_NEXT_STEP,
   fetchAllocations,
   fetchComparison,
   fetchOverview,
@@ -61,8 +60,7 @@ async function endSession() {
 }
 
 async function refreshOverview() {
-  const overdueMessage = `It has sent none for ${OVERDUE_MS / 1000} s. ${CONTROLLER_NEXT_STEP}`;
-  const timer = setTimeout(() => hasSession() && renderOverviewError(overdueMessage), OVERDUE_MS);
+  const timer = setTimeout(() => hasSession() && renderOverviewError(`none for ${OVERDUE_MS / 1000} s`), OVERDUE_MS);
   const overview = await fetchOverview().finally(() => clearTimeout(timer));
   if (hasSession()) renderOverview(overview);
 }

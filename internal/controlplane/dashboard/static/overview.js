@@ -43,21 +43,9 @@ function createFinding({ severity, subject, description, next_step }) {
 }
 
 /** @param {Status} status */
-function renderOutage({ outage, health }) {
-  const rows = outage ? { Outage: outage.loss, Affected: outage.effect, Rebuild: outage.rebuild, "Next step": outage.next_step } : {};
-  getElement("outage").className = `banner wide ${HEALTH_TONES[health]}`;
-  setChildren(
-    "outage",
-    ...Object.entries(rows).flatMap(([label, text]) => [createElement("dt", "", label), createElement("dd", "", text)]),
-  );
-}
-
-/** @param {Status} status */
 function renderHealth(status) {
   document.title = document.hidden ? "Ostraka" : `Ostraka: ${status.health}`;
-  getElement("health").className = `badge ${HEALTH_TONES[status.health]}`;
-  setChildren("health", status.health);
-  renderOutage(status);
+  Object.assign(getElement("health"), { className: `badge ${HEALTH_TONES[status.health]}`, textContent: status.health });
   setChildren("findings", ...(status.findings ?? []).map(createFinding));
 }
 
@@ -208,7 +196,6 @@ export function clearOverview() {
   document.title = "Ostraka";
   clearNodes();
   const cardIDs = [
-    "outage",
     "findings",
     "figures",
     "redundancy",
@@ -249,5 +236,5 @@ export function renderOverviewError(message) {
   Object.assign(getElement("health"), { className: "badge neutral", textContent: "unknown" });
   getElement("overview").classList.add("stale");
   addGap();
-  setChildren("overview-error", `No status from the controller at ${location.host}, so the figures below are out of date. ${message}`);
+  setChildren("overview-error", `No status from the controller at ${location.host}, so the figures below are out of date: ${message}`);
 }

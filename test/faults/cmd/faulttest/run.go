@@ -32,9 +32,8 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", defaultRecoveryTimeout,
 		"limit on each wait for a restart, repair or convergence")
 	flags.StringVar(&partitions, "partitions", "auto", "on, off, or auto: on where network namespaces are available")
-	flags.BoolVar(&config.Spreads, "spread", false, "store staged content in data allocations, relocate it, and check that no space is leaked")
+	flags.BoolVar(&config.Spreads, "spread", false, "store staged content in data allocations")
 	flags.BoolVar(&config.UsesBulkDirectories, "bulk-dirs", false, "give every node a bulk directory")
-	flags.StringVar(&config.Capacity, "capacity", "", "`size` of each node; a small one closes and moves its segments sooner")
 	addLoadFlags(command, &config.Rate, &config.Seed, &config.LargePercent)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := errors.Join(validateRate(config.Rate), validateChoices("partitions", []string{partitions}, []string{"on", "off", "auto"}),

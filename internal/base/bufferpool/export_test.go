@@ -1,3 +1,0 @@
-package bufferpool
-
-const MinSize, MaxSize = minSize, maxSize
