@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"path"
 	"strings"
-	"syscall"
 	"time"
 	"unicode"
 
@@ -79,7 +78,7 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 		return fmt.Errorf("store the conflict copy: %w", err)
 	}
 	f.runLocked(func() {
-		n.failure = syscall.ESTALE
+		n.failure = errConflict
 		n.volume.bases.recordConflict(conflictPath)
 	})
 	f.reportConflict(n.volume, conflictPath, copyName)
@@ -102,20 +101,10 @@ func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, 
 }
 
 // refuseNameChange ends a rename or an unlink that would discard an unseen version of conflictPath.
-// The kernel repeats the call once, so the conflict counts as reported only after the second refusal.
-func (f *fileSystem) refuseNameChange(v *volume, threadID uint32, conflictPath, copyName string) error {
-	var isRepeated bool
-	f.threads.updateThread(threadID, func(sender *thread) {
-		if isRepeated, sender.refusedPath = sender.refusedPath == conflictPath, conflictPath; isRepeated {
-			sender.refusedPath = ""
-		}
-	})
-	if isRepeated {
-		f.runLocked(func() { v.bases.recordConflict(conflictPath) })
-	} else {
-		f.reportConflict(v, conflictPath, copyName)
-	}
-	return syscall.ESTALE
+func (f *fileSystem) refuseNameChange(v *volume, conflictPath, copyName string) error {
+	f.runLocked(func() { v.bases.recordConflict(conflictPath) })
+	f.reportConflict(v, conflictPath, copyName)
+	return errConflict
 }
 
 // reportConflict exists because many applications ignore the errors of close.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 )
@@ -51,6 +52,8 @@ type fileSystem struct {
 	nodes          map[uint64]*node
 	fileHandles    map[uint64]*fileHandle
 	listingHandles map[uint64]*listing
+	// volumes has each allocation that was looked up. Its bases and locks must outlast its nodes, which the kernel may forget.
+	volumes map[cluster.AllocationID]*volume
 }
 
 func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*fileSystem, error) {
@@ -65,6 +68,7 @@ func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*
 		spool:   content.SpoolSpace{Directory: config.CacheDirectory, MaxMemoryBytes: spoolMemoryBytes},
 		threads: threadTable{threads: map[uint32]*thread{}},
 		nodes:   map[uint64]*node{}, fileHandles: map[uint64]*fileHandle{}, listingHandles: map[uint64]*listing{},
+		volumes: map[cluster.AllocationID]*volume{},
 	}, nil
 }
 

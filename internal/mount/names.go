@@ -221,7 +221,7 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 		if state, err := v.ReadState(ctx); err != nil {
 			return err
 		} else if !state.Settings.LastWriterWins {
-			return f.refuseNameChange(v, header.Pid, path, "")
+			return f.refuseNameChange(v, path, "")
 		}
 	}
 }

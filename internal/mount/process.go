@@ -52,10 +52,10 @@ type thread struct {
 	usedAt, resolvedAt time.Time
 	// unopenedCount is the number of files that the thread has looked up since it last opened one for reading.
 	unopenedCount int
-	// The kernel repeats a call once after ESTALE. reopenedNode is the node that the repeated open has looked up,
-	// and refusedPath the path of a conflict that the repetition will find again.
+	// The kernel repeats a call once after ESTALE. reopenedNode is the node that the repeated open has looked up.
 	reopenedNode *node
-	refusedPath  string
+	// refusedOpcode, unless 0, is that of a call with a conflict, whose repetition has not arrived yet.
+	refusedOpcode uint32
 }
 
 // threadTable is safe for concurrent use.

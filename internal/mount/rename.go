@@ -24,7 +24,6 @@ type rename struct {
 	newName    string
 	mayReplace bool
 	sender     process
-	threadID   uint32
 	// checksBases makes the rename conditional on the sender's base of each path.
 	checksBases bool
 	// isTargetDeleted replaces the target's base by the condition that it is still absent.
@@ -40,7 +39,7 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, oldParent *node) (err error) {
 		r := &rename{
 			newParent: f.getNode(in.Newdir), newName: newName, mayReplace: in.Flags == 0,
-			sender: f.threads.findProcess(&in.InHeader), threadID: in.Pid, checksBases: true,
+			sender: f.threads.findProcess(&in.InHeader), checksBases: true,
 		}
 		if err := f.checkNewName(ctx, r.newParent, newName); err != nil {
 			return err
@@ -174,7 +173,7 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 			return err
 		}
 	}
-	return f.refuseNameChange(r.source.volume, r.threadID, conflictPath, copyName)
+	return f.refuseNameChange(r.source.volume, conflictPath, copyName)
 }
 
 func (r *rename) addFileRename(m *engine.Mutation) {

@@ -20,9 +20,14 @@ const (
 	signalPollInterval = 100 * time.Millisecond
 	// waitingLockOpcode is FUSE_SETLKW, which programs do interrupt.
 	waitingLockOpcode = 33
+	// These are FUSE_UNLINK, FUSE_RENAME and FUSE_RENAME2.
+	unlinkOpcode, renameOpcode, flaggedRenameOpcode = 10, 12, 45
 	// errOutdatedNode makes the kernel look up the paths of a system call again, and repeat it once.
 	errOutdatedNode = syscall.ESTALE
 )
+
+// errConflict means that a call would have replaced an unseen version. Unlike errOutdatedNode, it must reach the program.
+var errConflict = errors.New("the file has changed since this program read it")
 
 // errorNumbers has the error number of each cause. The first match counts, and the default is EIO.
 var errorNumbers = []struct {
@@ -30,6 +35,7 @@ var errorNumbers = []struct {
 	number syscall.Errno
 }{
 	{context.Canceled, syscall.EINTR},
+	{errConflict, syscall.ESTALE},
 	{errNoLock, syscall.ENOLCK},
 	{engine.ErrLockLost, syscall.EIO},
 	{engine.ErrQuotaExceeded, syscall.EDQUOT},
@@ -60,16 +66,38 @@ func (f *fileSystem) serveRequest(
 		waitForInterruption(ctx, interrupted, threadID)
 		cancel()
 	}).Stop()
-	err := handle(withSender(ctx, func() process { return f.threads.findProcess(header) }), n)
+	var err error
+	switch ctx := withSender(ctx, func() process { return f.threads.findProcess(header) }); header.Opcode {
+	case unlinkOpcode, renameOpcode, flaggedRenameOpcode:
+		err = f.runPathCall(header, func() error { return handle(ctx, n) })
+	default:
+		err = handle(ctx, n)
+	}
 	if number, isNumber := err.(syscall.Errno); isNumber || err == nil { //nolint:errorlint // A wrapped number is the cache disk's.
 		return fuse.Status(number)
 	}
 	number := findErrorNumber(err)
-	if number != syscall.EINTR {
+	if number != syscall.EINTR && !errors.Is(err, errConflict) {
 		f.metrics.errorCount.Add(1)
 		f.config.Logger.Error("request failed", "path", f.describeNode(n), "result", number, "error", err)
 	}
 	return fuse.Status(number)
+}
+
+// runPathCall runs the request of a system call that takes a path, and may find a conflict. The kernel repeats such a call
+// once after ESTALE, on whatever has the name by then, so the repetition gets errConflict too, without running.
+// If none arrives, the thread's next call of that kind is refused instead, and then runs as its own repetition.
+func (f *fileSystem) runPathCall(header *fuse.InHeader, call func() error) error {
+	var isRepeated bool
+	f.threads.updateThread(header.Pid, func(sender *thread) { isRepeated, sender.refusedOpcode = sender.refusedOpcode == header.Opcode, 0 })
+	if isRepeated {
+		return errConflict
+	}
+	err := call()
+	if errors.Is(err, errConflict) {
+		f.threads.updateThread(header.Pid, func(sender *thread) { sender.refusedOpcode = header.Opcode })
+	}
+	return err
 }
 
 // waitForInterruption polls, because the kernel announces only the first signal, which may be one that ends nothing.

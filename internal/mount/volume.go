@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -64,6 +65,10 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 	if f.config.Snapshot != "" {
 		return f.openSnapshot(ctx, v, f.config.Snapshot)
 	}
+	f.runLocked(func() {
+		v = cmp.Or(f.volumes[allocation.ID], v)
+		f.volumes[allocation.ID] = v
+	})
 	_ = v.checkWriteGrant(ctx) // It records a success, so that no save waits for a controller.
 	return v, nil
 }

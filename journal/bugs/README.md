@@ -89,6 +89,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A copy of an object onto itself reverted a save](metadata-copy-reverts-save.md)
 - [The migration of a record misjudged subdirectories](migration-of-records.md)
 - [The gateway served requests as other ones](misread-s3-requests.md)
+- [A mount of all allocations forgot its bases](mount-evicted-allocation.md)
+- [The kernel repeated a conflicting call, which then succeeded](mount-kernel-repeats-conflict.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"strings"
 	"syscall"
@@ -66,6 +67,7 @@ func TestConflicts(t *testing.T) {
 			f.second.requireFile("cut.edl", "merged")
 		}
 	}
+	maps.Copy(tests, baseTests)
 	runSubtests(t, startCluster(t), tests)
 }
 

@@ -26,7 +26,7 @@ func requireRoot(t *testing.T) {
 func TestPrivilegedSetups(t *testing.T) {
 	requireRoot(t)
 	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
-		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba,
+		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba, "EvictedAllocation": testEvictedAllocation,
 	})
 }
 

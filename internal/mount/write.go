@@ -1,0 +1,132 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// maxSharedBytes fits the reply to one copy_file_range.
+const maxSharedBytes = 1 << 31
+
+func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+		var change modification
+		// The pages of a mapping are written in any order, and by no process.
+		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+			change.writer, change.isAppend = new(f.threads.findProcess(&in.InHeader)), in.Flags&syscall.O_APPEND != 0
+		}
+		change.apply = func(ctx context.Context, e *edit) error {
+			offset := f.locateWrite(n, e, in, len(data), change.isAppend)
+			if offset > history.MaxFileSize-int64(len(data)) {
+				return syscall.EFBIG
+			}
+			if e.writeFailure != nil {
+				return e.writeFailure
+			}
+			err := e.draft.WaitForSpace(ctx)
+			if err == nil {
+				err = e.draft.WriteAt(data, offset)
+			}
+			if !errors.Is(err, context.Canceled) {
+				e.writeFailure = err
+			}
+			return err
+		}
+		return f.modifyFile(ctx, n, f.getHandle(in.Fh), change)
+	})
+	if status != fuse.OK {
+		return 0, status
+	}
+	f.metrics.writtenBytes.Add(uint64(len(data)))
+	return uint32(len(data)), status
+}
+
+// truncateFile saves at once for truncate(2), because no close follows.
+func (f *fileSystem) truncateFile(ctx context.Context, n *node, in *fuse.SetAttrIn, size int64) error {
+	if size > history.MaxFileSize {
+		return syscall.EFBIG
+	}
+	sender := f.threads.findProcess(&in.InHeader)
+	change := modification{apply: truncateTo(size), writer: &sender}
+	if id, hasHandle := in.GetFh(); hasHandle {
+		return f.modifyFile(ctx, n, f.getHandle(id), change)
+	}
+	return f.runPathCall(&in.InHeader, func() error {
+		var opened fuse.OpenOut
+		if err := f.openFile(ctx, n, &in.InHeader, syscall.O_WRONLY, &opened); err != nil {
+			return err
+		}
+		defer f.releaseHandle(n, opened.Fh)
+		h := f.getHandle(opened.Fh)
+		if err := f.modifyFile(ctx, n, h, change); err != nil {
+			return err
+		}
+		return f.saveFile(ctx, n, h, nil)
+	})
+}
+
+// Fallocate changes the size and the holes. It reserves no space.
+func (f *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	start, end := int64(in.Offset), int64(in.Offset+in.Length)
+	switch {
+	case in.Mode&^(zeroingModes|unix.FALLOC_FL_KEEP_SIZE) != 0, in.Mode == unix.FALLOC_FL_KEEP_SIZE:
+		return fuse.ENOTSUP
+	case end > history.MaxFileSize:
+		return fuse.Status(syscall.EFBIG)
+	}
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+		change := modification{writer: new(f.threads.findProcess(&in.InHeader)), apply: func(_ context.Context, e *edit) error {
+			if in.Mode&zeroingModes != 0 {
+				e.draft.PunchHole(start, end)
+			}
+			if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+				e.draft.Truncate(max(e.size, end))
+			}
+			return nil
+		}}
+		return f.modifyFile(ctx, n, f.getHandle(in.Fh), change)
+	})
+}
+
+// CopyFileRange shares the content of one saved file with a file that was empty. After ENOTSUP, the kernel copies the bytes.
+func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedCount uint32, _ fuse.Status) {
+	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, source *node) error {
+		target, shared := f.getNode(in.NodeIdOut), sharedContent{source: source}
+		var canShare bool
+		f.runLocked(func() {
+			shared.version, shared.sourceStamp = source.entry.content, source.entry.stamp
+			isEmpty := target.getSize() == 0 || (target.edit != nil && target.edit.shared.sourceStamp == shared.sourceStamp)
+			canShare = isEmpty && source.volume == target.volume && source.edit == nil && source.entry.size > erasure.InlineLimit
+		})
+		if !canShare {
+			return syscall.ENOTSUP
+		}
+		length := min(int64(min(in.Len, maxSharedBytes)), shared.version.GetSize()-int64(in.OffIn))
+		if length <= 0 {
+			return nil
+		}
+		if int64(in.OffOut) > history.MaxFileSize-length {
+			return syscall.EFBIG
+		}
+		change := modification{writer: new(f.threads.findProcess(&in.InHeader)), apply: func(_ context.Context, e *edit) error {
+			if e.shared.sourceStamp != shared.sourceStamp {
+				f.runLocked(func() { e.shared = shared })
+			}
+			e.draft.ShareRange(int64(in.OffOut), e.shared.version, int64(in.OffIn), length)
+			return nil
+		}}
+		copiedCount = uint32(length)
+		return f.modifyFile(ctx, target, f.getHandle(in.FhOut), change)
+	})
+	return copiedCount, status
+}
