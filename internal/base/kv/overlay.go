@@ -28,6 +28,9 @@ func NewOverlay(base Reader) *Overlay {
 	return o
 }
 
+// GetBase returns the reader below the mutations.
+func (o *Overlay) GetBase() Reader { return o.base }
+
 // SetBase replaces the base, for example with the store that the previous base was written to.
 func (o *Overlay) SetBase(base Reader) { o.base = base }
 

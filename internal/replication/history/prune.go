@@ -47,6 +47,8 @@ func (a *applier) indexSupersededPaths(record *Record) {
 // applyPrune advances the horizon one version at a time. A file that version V
 // superseded is visible only below V, so it is released when the horizon reaches V.
 func (a *applier) applyPrune(change *Change) Status {
+	closeIterators := a.shareIterators()
+	defer closeIterators()
 	state := &a.state
 	if !a.isLegacy() && state.LastDeleteVersion > 0 {
 		defer a.sweepTombstones()
