@@ -10,6 +10,7 @@ import (
 )
 
 // collectGatewayProbes has the gateways probe the suspects on which a write quorum depends, and returns the results by gateway.
+// The result of a gateway that does not answer is nil.
 // Other probes do not show that saves fail: a heartbeat's may precede a restart of the node, and a peer's takes another path than a save.
 func (m *Monitor) collectGatewayProbes(ctx context.Context, inputs *StatusInputs) map[string][]api.Probe {
 	targets := inputs.listDecisiveSuspects()
@@ -26,9 +27,27 @@ func (m *Monitor) collectGatewayProbes(ctx context.Context, inputs *StatusInputs
 	for _, gateway := range inputs.gateways {
 		if report, hasAnswered := reports[cluster.NodeID(gateway.ID)]; hasAnswered {
 			probes[gateway.Name] = report.Probes
+		} else if requests[cluster.NodeID(gateway.ID)] != nil {
+			probes[gateway.Name] = nil
 		}
 	}
 	return probes
+}
+
+// discardOutdatedProbes takes the result of collectGatewayProbes. The successes in a heartbeat may precede an outage,
+// so none counts whose repetition has failed, or whose gateway has not answered.
+func (s *StatusInputs) discardOutdatedProbes(probesByGateway map[string][]api.Probe) {
+	for name, requested := range probesByGateway {
+		hasFailed := map[cluster.NodeID]bool{}
+		for _, probe := range requested {
+			hasFailed[probe.Node] = probe.Error != ""
+		}
+		report := s.gatewayReports[name]
+		report.Probes = slices.DeleteFunc(slices.Clone(report.Probes), func(probe api.Probe) bool {
+			return probe.Error == "" && (len(requested) == 0 || hasFailed[probe.Node])
+		})
+		s.gatewayReports[name] = report
+	}
 }
 
 // listDecisiveSuspects returns the suspects without which a group, or the cluster, lacks a write quorum.

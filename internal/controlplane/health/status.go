@@ -83,6 +83,7 @@ func (m *Monitor) gatherStatusInputs(ctx context.Context) (inputs *StatusInputs,
 
 	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
 	inputs.controllerReports = <-controllerReports
+	inputs.discardOutdatedProbes(gatewayProbes)
 	inputs.addProcessesOfFollowers()
 	inputs.Reachability = newReachability(inputs.View, confirmation, inputs.gatewayReports)
 	inputs.Reachability.addRequestedProbes(gatewayProbes)

@@ -114,6 +114,7 @@ func (s *statusScenario) buildStatus() *api.Status {
 	// Each gateway has the ID 0.
 	b.gatewayChecks = &Round{Reports: map[cluster.NodeID]TimedReport{0: {NodeReport: s.gatewayCheck}}}
 	b.addSampledFailures()
+	b.discardOutdatedProbes(s.gatewayProbes)
 	b.addProcessesOfFollowers()
 	b.Reachability = newReachability(s.view, s.confirmation, b.gatewayReports)
 	b.Reachability.addRequestedProbes(s.gatewayProbes)
