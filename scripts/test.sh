@@ -17,6 +17,8 @@ background_packages=(./internal/testing/sim ./test/model/... ./test/mutants)
 excluded_pattern='/(internal/testing/sim|test/model(/.*)?|test/mutants)$'
 core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 test_set=${OSTRAKA_TEST_SET:-all}
+# An instrumented cluster of the fault test needs about 7 cores.
+instrumented_fault_cluster_count=0
 
 # These scripts exhaust resources, so nothing runs beside them. The output says whether each bug still shows.
 test_known_bugs() { # GO_TEST_ARGUMENT...
@@ -35,8 +37,9 @@ if [[ " $* " == *" -race "* ]]; then
 	# servers as the external clients, the 30-node benchmark and the fault test's operator procedures do.
 	excluded_pattern+='|/(internal/(node/(gc|repair)|replication/history|controlplane/placement)|test/(browser|s3clients))$'
 	go_test+=('-skip=^(TestBenchFindsNoWrongAnswerOn30Nodes|TestPromisesHoldDuringOperatorProcedures)$')
-	# The fault test's 20 instrumented processes saturate a small machine, and then miss the product's own timeouts.
-	if ((core_count < 8)); then excluded_pattern+='|/test/faults$'; fi
+	# The fault test requires answers within the product's own timeouts, which starved processes miss. So it runs after the other clusters.
+	excluded_pattern+='|/test/faults$'
+	instrumented_fault_cluster_count=$(((core_count + 8) / 16))
 fi
 
 unit_packages=() cluster_packages=()
@@ -59,6 +62,9 @@ status=0
 [[ $test_set == foreground ]] || start_background_job "${go_test[@]}" "$@" "${background_packages[@]}"
 # A cluster has 14 or more processes, with real timeouts. The defaults of `go test` would start core_count² clusters at once.
 "${go_test[@]}" "-p=$((core_count / 16 + 1))" "-parallel=$((core_count / 8 + 2))" "$@" "${cluster_packages[@]}" || status=$?
+if ((instrumented_fault_cluster_count > 0)); then
+	"${go_test[@]}" "-parallel=$instrumented_fault_cluster_count" "$@" ./test/faults || status=$?
+fi
 [[ $test_set == foreground ]] || wait_for_background_job || status=$?
 [[ $test_set == foreground ]] || test_known_bugs "$@" || status=$?
 exit "$status"

@@ -55,6 +55,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Nodes stopped without space, inodes or descriptors](exhausted-resources.md)
 - [A failed or interrupted download left damage, or reported success](failed-download.md)
 - [On an old state, failed mounts ended every vote of a group](failed-mounts-on-old-state.md)
+- [A fault test that stopped early reported thousands of lost writes](fault-test-without-final-reads.md)
 - [A file that changed during its upload was stored as a mixture, or stopped the command](file-changed-during-upload.md)
 - [Fixed timeouts ended requests that were making progress](fixed-timeouts.md)
 - [A force gave up the disks of later failed mounts](force-admits-later-empty-disks.md)
@@ -111,6 +112,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A prune was repeated without end behind an undecided change of the retention](prune-behind-undecided-retention.md)
 - [A prune passed full members, and two losses then destroyed every version of a file](prune-past-full-members.md)
 - [Uploads and batches missed a pruned deletion](pruned-deletions.md)
+- [Prunes stalled the members of a busy allocation](prunes-stall-members.md)
 - [A put waited twice for a quorum](put-waited-twice.md)
 - [pyarrow's copy timed out before its first stripe arrived](pyarrow-copy-first-stripe.md)
 - [A download by s5cmd or rclone mixes two versions](ranged-download-mixes-versions.md)
@@ -164,6 +166,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The status kept an old capacity, and a loss that no longer mattered](status-of-space-and-losses.md)
 - [The status ignored different hashes of a recently written allocation](status-skips-active-hashes.md)
 - [The status was unavailable because of probes that no save depends on](status-trusts-indirect-probes.md)
+- [The status was only degraded with five nodes out](status-trusts-outdated-probes.md)
 - [The status was unavailable while members reached only followers](status-without-leader.md)
 - [Removed and superseded processes voted and acknowledged](superseded-processes.md)
 - [A write key could see a batch from before its grant](tail-before-grant.md)

@@ -65,6 +65,7 @@ func Check(directory string, options Options) (*Report, error) {
 		report.addViolation(RuleIncomplete, nil, "the record has no operation that the cluster answered")
 	}
 	err = group.Wait()
+	report.checkUnreadPaths()
 	report.checkCoverage(timeline.ExpectedCounts)
 	return report, err
 }
@@ -73,7 +74,7 @@ func Check(directory string, options Options) (*Report, error) {
 func scanRecord(directory string, options Options, faults *faultIndex, shards *shardSet, report *Report) error {
 	availability, statuses := &availabilityChecker{faults, report}, newStatusChecker(faults, report)
 	allocations, catalog := newAllocationChecker(report), newCatalogChecker(report)
-	mounts := &mountChecker{report, map[string]*mountFile{}}
+	mounts := newMountChecker(report)
 	err := record.Scan(directory, record.Visitor{
 		OnInvoke: allocations.noteInvocation,
 		OnReturn: func(operation *record.Operation) {

@@ -208,7 +208,7 @@ func (c *directoryChecker) checkReadBack() {
 		switch read := finalReads[path]; {
 		case len(writes) == 0:
 		case read == nil || read.Invoked < writes[len(writes)-1].operation.Invoked:
-			c.report.addViolation(RuleIncomplete, nil, "path %d of %v was not read after its last write", path, c.operations[0].Request.Directory)
+			c.report.unreadPathCount.Add(1)
 		case !read.Response.Outcome.IsAnswer():
 			c.addViolation(RuleUnreadable, read, "the final read failed")
 		}

@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"encoding/json"
+	"path"
 	"slices"
 	"sort"
 
@@ -13,6 +14,12 @@ import (
 type mountChecker struct {
 	report *Report
 	files  map[string]*mountFile
+	// isReadBack marks the allocations whose final reads have ended.
+	isReadBack map[string]bool
+}
+
+func newMountChecker(report *Report) *mountChecker {
+	return &mountChecker{report, map[string]*mountFile{}, map[string]bool{}}
 }
 
 type mountFile struct {
@@ -20,6 +27,8 @@ type mountFile struct {
 	finalRead  *record.MountOperation
 	// copiedSeeds has the last element of each conflict copy.
 	copiedSeeds []uint64
+	// isUnreadable means that the final read of the file, or of a conflict copy, has failed.
+	isUnreadable bool
 }
 
 func (c *mountChecker) addViolation(rule Rule, operation *record.MountOperation, description string) {
@@ -35,12 +44,17 @@ func (c *mountChecker) noteOperation(operation *record.MountOperation) {
 	if operation.Outcome == record.OutcomeUnexpected {
 		c.addViolation(RuleUnexpectedError, operation, "no fault justifies this error")
 	}
+	if operation.Method == record.MountFinalList {
+		c.isReadBack[operation.Path] = true
+		return
+	}
 	file := cmp.Or(c.files[operation.Path], new(mountFile))
 	switch c.files[operation.Path] = file; {
 	case operation.Method != record.MountFinalRead && operation.Method != record.MountFinalCopyRead:
 		file.operations = append(file.operations, operation)
 	case operation.Outcome != record.OutcomeOK:
 		c.addViolation(RuleUnreadable, operation, "the final read failed")
+		file.isUnreadable = true
 	case operation.Method == record.MountFinalRead:
 		file.finalRead = operation
 	case len(operation.Seeds) > 0:
@@ -49,7 +63,15 @@ func (c *mountChecker) noteOperation(operation *record.MountOperation) {
 }
 
 func (c *mountChecker) checkFiles() {
-	for _, file := range c.files {
+	for name, file := range c.files {
+		// An unknown final content is a violation of its own, and no evidence of a loss.
+		if !c.isReadBack[path.Dir(name)] {
+			c.report.unreadPathCount.Add(1)
+			continue
+		}
+		if file.isUnreadable {
+			continue
+		}
 		finalRead := cmp.Or(file.finalRead, new(record.MountOperation))
 		// counts has the length of the list just after each element was added.
 		counts, prefixes := map[uint64]int{}, []record.ListDigest{{}}

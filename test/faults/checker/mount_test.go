@@ -3,6 +3,7 @@ package checker
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,7 @@ func TestMountRules(t *testing.T) {
 		{"", history{unknown, first, refused, makeRead(read, 1), makeRead(final, 1, 3), makeRead(copied, 4)}},
 		{"", history{unknown}},
 		{RuleLostWrite, history{first}},
+		{RuleUnreadable, history{first, {Method: final, Outcome: record.OutcomeUnavailable}}},
 		{RuleLostWrite, history{unknown, makeRead(read, 3), makeRead(final)}},
 		{RuleStaleRead, history{first, makeRead(read), makeRead(final, 1)}},
 		{RuleStaleRead, history{unknown, makeRead(read, 3), makeRead(read), makeRead(final, 3)}},
@@ -41,13 +43,30 @@ func TestMountRules(t *testing.T) {
 		{RuleLostConflictCopy, history{first, refused, makeRead(final, 1)}},
 		{RuleSpuriousConflict, history{makeSave(record.MountFcntl, 4, record.OutcomeConflict), makeRead(copied, 4)}},
 	} {
-		c := mountChecker{newReport(""), map[string]*mountFile{}}
+		c := newMountChecker(newReport(""))
 		for time, operation := range testCase.operations {
+			operation.Path = "allocation/file"
 			operation.Period = record.Period{Begun: int64(time), Ended: int64(time)}
 			c.noteOperation(&operation)
 		}
+		c.noteOperation(&record.MountOperation{Method: record.MountFinalList, Path: "allocation", Outcome: record.OutcomeOK})
 		c.checkFiles()
 		expected := slices.DeleteFunc([]Rule{testCase.expected}, func(rule Rule) bool { return rule == "" })
 		require.ElementsMatch(t, expected, slices.Collect(maps.Keys(c.report.ViolationCounts)), "case %d", index)
 	}
+}
+
+func TestRunWithoutFinalReadsIsIncompleteAndShowsNoLoss(t *testing.T) {
+	directory := writeRecord(t, []call{makePut(1, 2, 1).withVersion(7)})
+	writer, err := record.NewWriter(directory, "mount-client")
+	require.NoError(t, err)
+	for _, path := range []string{"allocation/first", "allocation/second"} {
+		save := &record.MountOperation{Method: record.MountAppend, Path: path, Seed: 1, Outcome: record.OutcomeOK}
+		require.NoError(t, writer.Append(&record.Event{Mount: save}))
+	}
+	require.NoError(t, writer.Close())
+	report, err := Check(directory, Options{})
+	require.NoError(t, err)
+	require.Equal(t, []Rule{RuleIncomplete}, slices.Collect(maps.Keys(report.ViolationCounts)))
+	require.Contains(t, strings.Join(report.Examples[RuleIncomplete], "\n"), "stopped before its final reads ended: 3 paths")
 }

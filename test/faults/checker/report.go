@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/test/faults/record"
@@ -98,7 +99,9 @@ type Report struct {
 	recordDirectory string
 	// mutex guards what the second pass writes: DirectoryCount, FallbackSearchCount,
 	// AppliedRules, ViolationCounts, Examples and historyFileCount.
-	mutex            sync.Mutex
+	mutex sync.Mutex
+	// unreadPathCount counts the written paths without a final read.
+	unreadPathCount  atomic.Int64
 	historyFileCount int
 }
 
@@ -143,6 +146,14 @@ func (r *Report) countAppliedRule(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.AppliedRules[name]++
+}
+
+// checkUnreadPaths follows all other checks of the final reads.
+func (r *Report) checkUnreadPaths() {
+	if count := r.unreadPathCount.Load(); count > 0 {
+		r.addViolation(RuleIncomplete, nil,
+			"the run stopped before its final reads ended: %d paths were not read after their last write, so a loss would go unnoticed", count)
+	}
 }
 
 // checkCoverage requires a fault, an action, a successful operation or an applied rule with each of expectedNames.

@@ -209,12 +209,28 @@ func (i *injector) resumeLoad() {
 	i.runStep(i.startClients)
 }
 
+func (i *injector) hasTentativeBatch() (isFound bool) {
+	i.retryStep(func(ctx context.Context) error {
+		inspections, err := workload.InspectAllocations(ctx, i.observer)
+		isFound = err == nil && slices.ContainsFunc(inspections, func(inspection *record.Inspection) bool {
+			return slices.ContainsFunc(inspection.Members, func(member record.Member) bool { return member.TentativeBatches > 0 })
+		})
+		return err
+	})
+	return isFound
+}
+
 func (i *injector) wipeFourNodes() {
 	i.quiesce()
 	nodes := shuffleElements(i.random, i.nodes)[:record.MemberCount-record.ReadQuorum]
 	for _, node := range nodes {
 		i.killProcess(node)
 		i.replaceDisk(node, "")
+	}
+	// The kills may have interrupted a node's own batch, such as a prune. Six members cannot decide it,
+	// and the listing with which a client starts would wait for that forever.
+	if i.hasTentativeBatch() {
+		i.undoFaults(slices.Clone(i.activeFaults)...)
 	}
 	i.resumeLoad()
 	i.sleepBetween(200*time.Millisecond, time.Second)

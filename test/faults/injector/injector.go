@@ -202,8 +202,15 @@ func (i *injector) verifyFinalState() {
 		_, err := workload.RecordConvergence(ctx, i.observer, i.config.GetRecordDirectory())
 		return err
 	})
+	stoppedCount := record.MemberCount - record.ReadQuorum
+	if i.err != nil && i.script != nil {
+		// The run has failed, and the final reads still show whether it has lost data. Repair may be incomplete, so they use all nodes.
+		i.timeline.Failures, i.err, stoppedCount = append(i.timeline.Failures, i.err.Error()), nil, 0
+		i.healAllFaults()
+		i.runStep(i.stopClients)
+	}
 	i.runStep(func(context.Context) error {
-		stopped := shuffleElements(i.random, i.nodes)[:record.MemberCount-record.ReadQuorum]
+		stopped := shuffleElements(i.random, i.nodes)[:stoppedCount]
 		i.logEvent("  read back without %s", joinNames(stopped))
 		if err := applyToAll(stopped, (*process).kill); err != nil {
 			return err
@@ -247,7 +254,10 @@ func (i *injector) finishRun() error {
 	}
 	i.timeline.Nodes = listNames(slices.Concat(i.nodes, i.removedNodes))
 	i.timeline.Controllers, i.timeline.Gateways = listNames(i.controllers), listNames(i.gateways)
-	failures := []error{i.err}
+	var failures []error
+	if i.err != nil {
+		failures = append(failures, fmt.Errorf("the run stopped before its final reads ended: %w", i.err))
+	}
 	if i.script != nil {
 		failures = append(failures, i.script.Close())
 	}

@@ -112,6 +112,9 @@ func (p *process) kill() error {
 
 // terminate lets the process finish its work, and requires it to exit cleanly before ctx ends.
 func (p *process) terminate(ctx context.Context) error {
+	if p.command == nil {
+		return nil
+	}
 	if err := p.command.Process.Signal(syscall.SIGTERM); err != nil {
 		return errors.Join(p.kill(), err)
 	}

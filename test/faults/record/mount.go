@@ -17,6 +17,8 @@ const (
 	// MountFinalRead and MountFinalCopyRead use the Go client. The latter reads a conflict copy of Path.
 	MountFinalRead     MountMethod = "final-read"
 	MountFinalCopyRead MountMethod = "final-copy"
+	// MountFinalList follows the final reads of all files in the allocation Path. Only then is a file without one absent.
+	MountFinalList MountMethod = "final-list"
 )
 
 // MountWrites has each method that adds an element.

@@ -153,5 +153,10 @@ func readMountFiles(ctx context.Context, writer *record.Writer, allocation *clie
 			return writer.Append(&record.Event{Mount: operation})
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return writer.Append(&record.Event{
+		Mount: &record.MountOperation{Method: record.MountFinalList, Path: allocation.GetName(), Outcome: record.OutcomeOK},
+	})
 }
