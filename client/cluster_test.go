@@ -16,6 +16,7 @@ func TestCluster(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"RoundTrip":               testRoundTrip,
+		"BatchKeepsFileIDsUnique": testBatchKeepsFileIDsUnique,
 		"Ranges":                  testRanges,
 		"OpenKeepsItsVersion":     testOpenKeepsItsVersion,
 		"CacheIsNeverStale":       testCacheIsNeverStale,

@@ -49,6 +49,19 @@ func testRoundTrip(t *testing.T, f *clienttest.Fixture) {
 	}
 }
 
+func testBatchKeepsFileIDsUnique(t *testing.T, f *clienttest.Fixture) {
+	original, err := f.PutBytes(t.Context(), "cut", []byte("old"), client.PutOptions{})
+	require.NoError(t, err)
+	batch := f.NewBatch()
+	batch.Rename("cut", "backup", client.RenameOptions{})
+	inPlace := client.PutOptions{Condition: client.Condition{IfFileID: original.FileID}}
+	require.NoError(t, batch.Put(t.Context(), "cut", bytes.NewReader([]byte("new")), inPlace))
+	_, err = batch.Commit(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, original.FileID, f.RequireFile("backup", []byte("old")).FileID)
+	require.NotEqual(t, original.FileID, f.RequireFile("cut", []byte("new")).FileID)
+}
+
 func testRanges(t *testing.T, f *clienttest.Fixture) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, size := range []int{0, 1000, clienttest.StagedSize} {

@@ -21,7 +21,8 @@ type Condition struct {
 	IfVersion uint64
 	// IfETag, unless empty, requires a file with this ETag. It may have quotation marks.
 	IfETag string
-	// IfFileID, unless 0, requires a file with this FileInfo.FileID. A put then overwrites that file, and keeps its ID.
+	// IfFileID, unless 0, requires a file with this FileInfo.FileID. A put then overwrites that file, and keeps its ID,
+	// unless its batch has renamed that file before.
 	IfFileID uint64
 	// IfContentVersion, unless 0, requires a file with this FileInfo.ContentVersion.
 	IfContentVersion uint64
@@ -74,7 +75,11 @@ func (a *Allocation) Rename(ctx context.Context, source, target string, options 
 }
 
 // mutation builds an operation from the options of the API.
-type mutation struct{ engine.Mutation }
+type mutation struct {
+	engine.Mutation
+	// isRenamed has the sources of the renames so far. Their files have taken their IDs along.
+	isRenamed map[string]bool
+}
 
 func (m *mutation) addCondition(path string, condition Condition) {
 	add := func(isSet bool, added history.Condition) {
@@ -111,9 +116,17 @@ func (m *mutation) addRename(source, target string, options RenameOptions) {
 	m.addCondition(source, options.Source)
 	m.addCondition(target, options.Target)
 	m.AddChange(history.Change{Kind: history.ChangeRename, Source: source, Path: target})
+	if m.isRenamed == nil {
+		m.isRenamed = map[string]bool{}
+	}
+	m.isRenamed[source] = true
 }
 
 func (m *mutation) addPut(path string, condition Condition, body *engine.PreparedBody) {
 	m.addCondition(path, condition)
-	m.AddContent(history.Change{Kind: history.ChangePut, Path: path, FileID: condition.IfFileID}, body)
+	change := history.Change{Kind: history.ChangePut, Path: path}
+	if !m.isRenamed[path] {
+		change.FileID = condition.IfFileID
+	}
+	m.AddContent(change, body)
 }
