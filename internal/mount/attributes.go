@@ -125,11 +125,15 @@ func (f *fileSystem) fillAttributes(n *node, out *fuse.Attr) {
 
 // refreshIfExpired reads n again if its entry is older than cacheTimeout. A file with unsaved changes waits for no quorum.
 func (f *fileSystem) refreshIfExpired(ctx context.Context, n *node) error {
-	var isExpired bool
+	var isExpired, isUnnamed bool
 	if f.runLocked(func() { isExpired = n.edit == nil && n.entry.getRemainingTimeout() == 0 }); !isExpired {
 		return nil
 	}
-	return f.refreshNode(ctx, n, false)
+	err := f.refreshNode(ctx, n, false)
+	if f.runLocked(func() { isUnnamed = !n.isAttached() && n.isUnusedFile() }); isUnnamed && err == nil {
+		_, err = f.refreshUnnamedFile(ctx, n)
+	}
+	return err
 }
 
 func (f *fileSystem) fillAttributeReply(n *node, out *fuse.AttrOut) {

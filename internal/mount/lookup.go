@@ -11,21 +11,18 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-const (
-	maxNameLength = 255
-	// maxUnopenedCount is the number of lookups without an open after which a thread's lookups fetch no content.
-	maxUnopenedCount = 3
-)
+const maxNameLength = 255
 
-// Lookup lets the kernel cache only the names of directories. So each open of a file begins with a lookup,
-// which is its one quorum read, and brings a small file's content.
+// Lookup lets the kernel cache only the names of directories. It reads no content, because the kernel holds the directory's lock.
 func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	defer f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopening.recordLookup(out.NodeId) })
 	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
 		if parent.volume == nil && parent.parent != nil {
 			return f.lookUpSnapshot(ctx, parent, name, out)
@@ -37,23 +34,13 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return nil
 		}
 		defer recordDuration(&f.metrics.lookupLatency, time.Now())
-		var withData bool
-		f.threads.updateThread(header.Pid, func(sender *thread) { withData = sender.unopenedCount < maxUnopenedCount })
 		var child *node
-		err := f.refreshName(ctx, parent, name, withData, func(current *node, found *entry) {
+		err := f.refreshName(ctx, parent, name, false, func(current *node, found *entry) {
 			if child = current; child == nil && found.isPresent() {
 				child = f.addNode(parent.volume, parent, name, *found)
 			}
 			if child != nil {
 				f.fillEntry(child, out, child.fileType.IsDir())
-			}
-		})
-		f.threads.updateThread(header.Pid, func(sender *thread) {
-			if sender.reopenedNode != nil {
-				sender.reopenedNode = child
-			}
-			if child != nil && child.fileType.IsRegular() {
-				sender.unopenedCount++
 			}
 		})
 		if err == nil && child == nil {
@@ -81,7 +68,8 @@ func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 	out.NodeId = n.id
 	f.fillAttributes(n, &out.Attr)
 	out.SetAttrTimeout(n.entry.getRemainingTimeout())
-	if mayCacheName && (n.fileType.IsDir() || !f.isUsedBySamba.Load()) {
+	// The kernel follows a cached link without any request that could validate it.
+	if mayCacheName && (n.fileType.IsDir() || n.fileType.IsRegular() && !f.isUsedBySamba.Load()) {
 		out.SetEntryTimeout(out.AttrTimeout())
 		n.cachedAt = time.Now()
 	} else if time.Since(n.cachedAt) > cacheTimeout {
@@ -132,7 +120,14 @@ func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withD
 	if !strings.HasSuffix(path, "/") {
 		query.FallbackSuffix = posixattr.LinkSuffix
 	}
-	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: withData})
+	var result engine.ReadResult
+	singleAttempt := v.Store
+	singleAttempt.Timeout = 0
+	err = engine.RepeatWhileUnavailable(ctx, v.Timeout, func() (err error) {
+		result, err = singleAttempt.ReadQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: withData})
+		withData = false // Only a read of the content must wait for missing fragments.
+		return err
+	})
 	if err != nil {
 		return entry{}, err
 	}
@@ -247,7 +242,7 @@ func (n *node) adoptVersion(found *entry) {
 		e.draft.ReplacePrefix(n.entry.size, found.content)
 		e.shared, e.size = sharedContent{version: found.content}, e.draft.GetSize()
 	}
-	n.entry, n.hasOutdatedPages = *found, true
+	n.entry, n.hasOutdatedPages, n.hasOutdatedSize, n.hasAdoptedVersion = *found, true, true, true
 }
 
 // refreshNode reads the name of n again, unless n has lost it. Of unpublished files, only an empty one needs that, and only withData.

@@ -24,7 +24,7 @@ func (*fileSystem) IsReady() bool { return true }
 
 func (f *fileSystem) WriteMetrics(w monitoring.Writer) {
 	m := &f.metrics
-	w.WriteHistogram("mount_lookup_duration_seconds", "Time of the quorum read of an open or a stat.", &m.lookupLatency)
+	w.WriteHistogram("mount_lookup_duration_seconds", "Time of the quorum read of a lookup, as for an open or a stat.", &m.lookupLatency)
 	w.WriteHistogram("mount_save_duration_seconds", "Time from a close or an fsync to its result.", &m.saveLatency)
 	w.WriteCounter("mount_conflicts_total", "Saves, renames and deletions that were refused as conflicts.", m.conflictCount.Load())
 	w.WriteCounter("mount_failed_saves_total", "Saves that failed for another cause.", m.failedSaveCount.Load())

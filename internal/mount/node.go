@@ -42,6 +42,8 @@ type node struct {
 	isUnlinked bool
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.
 	hasOutdatedPages bool
+	// hasAdoptedVersion means that the node has ever taken another mount's version, and hasOutdatedSize that no open has followed.
+	hasAdoptedVersion, hasOutdatedSize bool
 	// failure is reported to every handle that has written, from then on.
 	failure error
 	// copiedStamp is the content that a refused rename has kept as a conflict copy.

@@ -41,6 +41,8 @@ type fileHandle struct {
 	hasLostAppends bool
 	// isFenced means that the opener has lost a lock while the handle was open.
 	isFenced bool
+	// hasDirectReads means that reads bypass the kernel's pages and size. It never changes after the open.
+	hasDirectReads bool
 }
 
 func (f *fileSystem) getHandle(id uint64) *fileHandle {
@@ -73,14 +75,14 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		}
 	}
 	var h *fileHandle
-	var isRepeated bool
-	f.threads.updateThread(header.Pid, func(sender *thread) { isRepeated = sender.reopenedNode == n })
+	refused := f.takeReopening(header.Pid)
 	isRead := mask&fuse.R_OK != 0 && flags&syscall.O_TRUNC == 0
-	err := f.useCurrentFile(ctx, n, header, isRead, func() error {
+	err := f.useCurrentFile(ctx, n, refused, isRead, func() error {
 		if err := n.checkAccess(header.Uid, mask); err != nil {
 			return err
 		}
 		h = f.addHandle(n, opener, flags, out)
+		f.bypassOutdatedCache(h, out)
 		// A reader of an edit that will conflict does not see the stored version.
 		if isRead && n.entry.isStored() && (n.edit == nil || !n.edit.isOutdated) {
 			h.unreadBase, h.base = h.base, n.entry.stamp
@@ -89,51 +91,15 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		}
 		return nil
 	})
-	if err != nil || flags&syscall.O_TRUNC == 0 {
-		return err
+	if err == nil && flags&syscall.O_TRUNC != 0 {
+		if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0), beginsSave: !refused.isRepeatedBy(n)}); err != nil {
+			f.releaseHandle(n, out.Fh)
+		}
 	}
-	if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0), beginsSave: !isRepeated}); err != nil {
-		f.releaseHandle(n, out.Fh)
-	}
-	if errors.Is(err, errOutdatedNode) {
-		f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopenedNode = n })
+	if errors.Is(err, errOutdatedNode) && !refused.isRepeatedBy(n) {
+		f.expectReopening(header.Pid, n)
 	}
 	return err
-}
-
-// useCurrentFile calls use, with the mutex held, if n had its name at some time during the caller's system call.
-// Otherwise it returns ESTALE, and the kernel repeats the call after a lookup.
-func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, header *fuse.InHeader, withData bool, use func() error) (err error) {
-	var isRepeated, isUsed bool
-	f.threads.updateThread(header.Pid, func(sender *thread) {
-		isRepeated, sender.reopenedNode = sender.reopenedNode == n, nil
-		if withData {
-			sender.unopenedCount = 0
-		}
-	})
-	useIf := func(isCurrent bool) {
-		if isUsed = isCurrent && n.entry.content != nil; isUsed {
-			err = use()
-		}
-	}
-	if f.runLocked(func() { useIf(isRepeated || n.cachedAt.IsZero()) }); isUsed {
-		return err
-	}
-	// A node that keeps its name lacks its content only if a save on this mount has overtaken the read.
-	for isAttached := true; isAttached; {
-		if err := f.refreshNode(ctx, n, withData); err != nil {
-			return err
-		}
-		f.runLocked(func() {
-			isAttached = n.isAttached()
-			useIf(isAttached)
-		})
-		if isUsed {
-			return err
-		}
-	}
-	f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopenedNode = n })
-	return errOutdatedNode
 }
 
 // makeHandle needs the mutex.
@@ -156,8 +122,7 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	// Direct writes save a copy. They ignore O_SYNC, and update other handles' pages only since Linux 6.6, which has this capability.
-	isCoherent := f.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
-	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && isCoherent {
+	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return h
@@ -188,6 +153,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {
 			err := f.commitNewEntry(ctx, parent, name, &created, nil)
 			if errors.Is(err, syscall.EEXIST) && in.Flags&syscall.O_EXCL == 0 {
+				f.expectReopening(in.Pid, parent)
 				return errOutdatedNode
 			}
 			if err != nil {

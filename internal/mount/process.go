@@ -50,10 +50,7 @@ func findInstance(processID int) uint64 {
 type thread struct {
 	process            process
 	usedAt, resolvedAt time.Time
-	// unopenedCount is the number of files that the thread has looked up since it last opened one for reading.
-	unopenedCount int
-	// The kernel repeats a call once after ESTALE. reopenedNode is the node that the repeated open has looked up.
-	reopenedNode *node
+	reopening          reopening
 	// refusedOpcode, unless 0, is that of a call with a conflict, whose repetition has not arrived yet.
 	refusedOpcode uint32
 }

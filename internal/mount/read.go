@@ -18,7 +18,11 @@ func clipBuffer(buffer []byte, offset, fileSize int64) []byte {
 
 func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) (err error) {
-		buffer, err = f.readFile(ctx, n, f.getHandle(in.Fh), buffer[:in.Size], int64(in.Offset))
+		h := f.getHandle(in.Fh)
+		if err := f.followAppends(ctx, h, int64(in.Offset)+int64(in.Size)); err != nil {
+			return err
+		}
+		buffer, err = f.readFile(ctx, n, h, buffer[:in.Size], int64(in.Offset))
 		return err
 	})
 	if status != fuse.OK {
@@ -26,6 +30,15 @@ func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer [
 	}
 	f.metrics.readBytes.Add(uint64(len(buffer)))
 	return fuse.ReadResultData(buffer), status
+}
+
+// followAppends precedes a read up to the offset end. Only for a cached read does the kernel ask for the size itself.
+func (f *fileSystem) followAppends(ctx context.Context, h *fileHandle, end int64) error {
+	var isPastEnd bool
+	if f.runLocked(func() { isPastEnd = h.hasDirectReads && end > h.node.getSize() }); !isPastEnd {
+		return nil
+	}
+	return f.refreshIfExpired(ctx, h.node)
 }
 
 // readFile returns the part of buffer that it has filled. Reads of a file without unsaved changes are concurrent.

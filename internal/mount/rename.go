@@ -55,6 +55,10 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 			return err
 		}
 		f.runLocked(func() { r.target = r.newParent.children[newName] })
+		if r.source == r.target {
+			// The kernel took a cached and a current node of one name for two files.
+			return nil
+		}
 		if r.source.fileType.IsDir() {
 			return f.renameDirectory(ctx, r)
 		}

@@ -79,7 +79,7 @@ func makeMountOptions(config *Config) *fuse.MountOptions {
 		// Without EnableLocks, the kernel would grant locks that other mounts do not see.
 		EnableLocks: true, EnableSymlinkCaching: true,
 		// HANDLE_KILLPRIV_V2 saves a request before each write. No file here has a setuid bit or a capability.
-		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}

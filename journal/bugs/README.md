@@ -11,6 +11,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A write that waited at its coordinator replaced later saves](base-version-after-wait.md)
 - [A batch recreates a file whose deletion has no record](batch-beyond-retained-log.md)
 - [A batch's conflict checks counted towards its limit](batch-checks-exceed-limit.md)
+- [A batch gave two files one ID](batch-duplicates-file-id.md)
 - [Operations that must not share a batch](batch-packing.md)
 - [A batch that wrote a path twice missed its conflict](batch-writes-path-twice.md)
 - [Bucket calls trusted the cache of names, or discarded it](bucket-name-cache.md)
@@ -92,6 +93,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The gateway served requests as other ones](misread-s3-requests.md)
 - [A mount of all allocations forgot its bases](mount-evicted-allocation.md)
 - [The kernel repeated a conflicting call, which then succeeded](mount-kernel-repeats-conflict.md)
+- [One unavailable small file blocked its directory on a mount](mount-lookup-waits-for-content.md)
+- [An open trusted what the kernel had cached](mount-open-trusts-kernel-cache.md)
+- [A rename of a file to its own name deadlocked](mount-rename-to-own-name.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)

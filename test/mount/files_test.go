@@ -25,7 +25,11 @@ var fileTests = map[string]func(*testing.T, *fixture){
 	"ImplicitDirectories": testImplicitDirectories, "LargeDirectory": testLargeDirectory, "Quota": testQuota, "Pruning": testPruning,
 }
 
-func TestFiles(t *testing.T) { runSubtests(t, startCluster(t), fileTests) }
+func TestFiles(t *testing.T) {
+	c := startCluster(t)
+	runSubtests(t, c, fileTests)
+	runSubtests(t, c, cachedNameTests)
+}
 
 func testOpenSeesLastSave(t *testing.T, f *fixture) {
 	require.NoFileExists(t, f.second.getPath("file"))

@@ -1,0 +1,128 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// reopening is an open that has failed with errOutdatedNode, and that the kernel repeats once. It is zero if there is none.
+type reopening struct {
+	// refusedID is the node of the failed request, and lookedUpID that of the thread's last lookup since.
+	refusedID, lookedUpID uint64
+}
+
+// recordLookup takes 0 for a failed lookup, which ends the repetition.
+func (r *reopening) recordLookup(nodeID uint64) {
+	if nodeID == 0 {
+		*r = reopening{}
+	} else if r.refusedID != 0 {
+		r.lookedUpID = nodeID
+	}
+}
+
+func (r reopening) isRepeatedBy(n *node) bool { return n.id == r.lookedUpID || n.id == r.refusedID }
+
+func (f *fileSystem) expectReopening(threadID uint32, refused *node) {
+	f.threads.updateThread(threadID, func(sender *thread) { sender.reopening = reopening{refusedID: refused.id} })
+}
+
+func (f *fileSystem) takeReopening(threadID uint32) (taken reopening) {
+	f.threads.updateThread(threadID, func(sender *thread) { taken, sender.reopening = sender.reopening, reopening{} })
+	return taken
+}
+
+// useCurrentFile calls use, with the mutex held, if n has the version that its name had at some time during the caller's system call.
+// Otherwise it returns errOutdatedNode. It reads the name itself, because only in a repetition is a lookup known to belong to the call.
+func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, refused reopening, withData bool, use func() error) (err error) {
+	var isUsed, isAttached bool
+	var parent *node
+	var name string
+	useIf := func(isCurrent func() bool) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		// A node that keeps its name lacks its content only if a save on this mount has overtaken the read.
+		if isUsed = isCurrent() && n.entry.content != nil; isUsed {
+			err = use()
+		}
+		parent, name, isAttached = n.parent, n.name, n.isAttached()
+	}
+	useIf(func() bool { return n.id == refused.lookedUpID })
+	for !isUsed && isAttached {
+		if err := f.refreshNode(ctx, n, withData); err != nil {
+			return err
+		}
+		// After a rename on this mount, the read of the earlier name says nothing about n.
+		useIf(func() bool { return n.isAttached() && n.parent == parent && n.name == name })
+	}
+	if !isUsed && n.id == refused.refusedID {
+		isCurrent, err := f.refreshUnnamedFile(ctx, n)
+		if err != nil {
+			return err
+		}
+		useIf(func() bool { return isCurrent || n.isUnlinked })
+	}
+	if !isUsed {
+		return errOutdatedNode
+	}
+	return err
+}
+
+// isUnusedFile reports whether n is a stored file of which no program needs a particular version. The caller holds the mutex.
+func (n *node) isUnusedFile() bool {
+	return n.fileType.IsRegular() && n.entry.isStored() && !n.isUnlinked && len(n.handles) == 0 && n.edit == nil
+}
+
+// refreshUnnamedFile updates a node that the kernel may reach without a lookup: by a bind mount, or by a descriptor with O_PATH.
+// No other node can take its place there, so it adopts the current version of its file, unless it is in use.
+func (f *fileSystem) refreshUnnamedFile(ctx context.Context, n *node) (isCurrent bool, err error) {
+	found, err := f.readOwnName(ctx, n)
+	if err != nil {
+		return false, err
+	}
+	if err := n.acquireLock(ctx); err != nil {
+		return false, err
+	}
+	defer n.releaseLock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case found.fileID != n.entry.fileID:
+		return false, nil
+	case found.stamp == n.entry.stamp:
+		n.updateEntry(&found)
+	case found.version < n.entry.version:
+	case n.isUnusedFile():
+		n.adoptVersion(&found)
+	default:
+		return false, nil
+	}
+	return true, nil
+}
+
+// supportsDirectIO is true since Linux 6.6. Before it, a direct handle cannot be mapped, and its writes do not update cached pages.
+func (f *fileSystem) supportsDirectIO() bool {
+	return f.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
+
+// bypassOutdatedCache keeps the new handle h from the pages and the size that the kernel has of an earlier version of its node.
+// The reply to an open has no attributes, and the kernel drops those of any reply that an invalidation or another reply overtakes.
+// So only direct reads are certain to reach the end. A writable handle can miss it only if a later version exists, so that its save
+// conflicts. The caller holds the mutex; an invalidation without pages waits for no request.
+func (f *fileSystem) bypassOutdatedCache(h *fileHandle, out *fuse.OpenOut) {
+	n := h.node
+	if !n.hasAdoptedVersion {
+		return
+	}
+	if n.hasOutdatedSize && n.hasOutdatedPages {
+		const withoutPages = -1
+		f.server.InodeNotify(n.id, withoutPages, 0)
+	}
+	n.hasOutdatedSize = false
+	out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
+	if h.hasDirectReads = !h.isWritable && f.supportsDirectIO(); h.hasDirectReads {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+}

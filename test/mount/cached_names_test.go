@@ -1,0 +1,167 @@
+//go:build linux
+
+package mount
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// cachedNameTests change a file on the second mount while the kernel has its name, size or pages cached for the first.
+var cachedNameTests = map[string]func(*testing.T, *fixture){
+	"OpenAfterListingAndAppend": testOpenAfterListingAndAppend, "OpenBesideStat": testOpenBesideStat,
+	"OpenOfReplacedLink": testOpenOfReplacedLink, "OpenWithoutLookup": testOpenWithoutLookup, "RenameToOwnName": testRenameToOwnName,
+}
+
+func (m *mount) listNames(directory string) (names []string) {
+	m.t.Helper()
+	entries, err := os.ReadDir(m.getPath(directory))
+	require.NoError(m.t, err)
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+func (m *mount) appendText(name, text string) {
+	m.t.Helper()
+	file := m.openFile(name, os.O_WRONLY|os.O_APPEND)
+	writeText(m.t, file, text)
+	require.NoError(m.t, file.Close())
+}
+
+func testOpenAfterListingAndAppend(t *testing.T, f *fixture) {
+	for name, flags := range map[string]int{"read": os.O_RDONLY, "updated": os.O_RDWR} {
+		f.PutFile(name, []byte("first"))
+		f.first.requireFile(name, "first")
+		f.first.listNames(".")
+		f.second.appendText(name, ",second")
+		require.Equal(t, "first,second", readStart(f.first.openFile(name, flags)))
+	}
+
+	follower := f.first.openFile("read", os.O_RDONLY)
+	mapping, err := unix.Mmap(int(follower.Fd()), 0, len("first,second"), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	require.Equal(t, "first,second", string(mapping))
+	require.NoError(t, unix.Munmap(mapping))
+	f.second.appendText("read", ",third")
+	waitUntil(t, func() bool { return readStart(follower) == "first,second,third" })
+}
+
+// testOpenBesideStat makes the kernel drop the attributes of lookups, because other replies overtake them.
+func testOpenBesideStat(t *testing.T, f *fixture) {
+	f.PutFile("log", nil)
+	var pollers errgroup.Group
+	var isDone atomic.Bool
+	for range 3 {
+		pollers.Go(func() (err error) {
+			for err == nil && !isDone.Load() {
+				_, err = os.Stat(f.first.getPath("log"))
+			}
+			return err
+		})
+	}
+	defer func() {
+		isDone.Store(true)
+		require.NoError(t, pollers.Wait())
+	}()
+	for size := 1; size <= 300; size++ {
+		f.second.appendText("log", "x")
+		require.Equal(t, strings.Repeat("x", size), f.first.readFile("log"))
+	}
+}
+
+func testOpenOfReplacedLink(t *testing.T, f *fixture) {
+	f.PutFile("v1", []byte("old"))
+	f.PutFile("v2", []byte("new"))
+	require.Equal(t, []string{"v1", "v2"}, f.first.listNames("."))
+	for name, creator := range map[string]*mount{"created": f.first, "listed": f.second} {
+		require.NoError(t, os.Symlink("v2", f.second.getPath("temporary")))
+		require.NoError(t, os.Symlink("v1", creator.getPath(name)))
+		if creator == f.second {
+			f.first.listNames(".")
+		}
+		f.first.requireFile(name, "old")
+		require.NoError(t, os.Rename(f.second.getPath("temporary"), f.second.getPath(name)))
+		f.first.requireFile(name, "new")
+	}
+}
+
+// testOpenWithoutLookup reaches a node as the open of a bind-mounted file does.
+func testOpenWithoutLookup(t *testing.T, f *fixture) {
+	f.PutFile("settings", []byte("original"))
+	path := fmt.Sprint("/proc/self/fd/", f.first.openFile("settings", unix.O_PATH).Fd())
+	readContent := func() (string, error) {
+		// A child between its fork and its exec would keep the file open.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+		content, err := os.ReadFile(path)
+		return string(content), err
+	}
+	for _, expected := range []string{"longer content", "short", "equal"} {
+		f.second.writeFile("settings", expected)
+		// The kernel releases the previous handle after its close has returned. Until then the node keeps its version.
+		waitUntil(t, func() bool {
+			content, err := readContent()
+			if err != nil {
+				require.ErrorIs(t, err, syscall.ESTALE)
+				return false
+			}
+			require.Equal(t, expected, content)
+			return true
+		})
+	}
+	f.second.writeFile("settings", "seen by stat")
+	waitUntil(t, func() bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() == int64(len("seen by stat"))
+	})
+
+	reader, err := os.Open(path)
+	require.NoError(t, err)
+	defer reader.Close()
+	f.second.writeFile("settings", "later")
+	_, err = readContent()
+	require.ErrorIs(t, err, syscall.ESTALE, "the node has the version of an open handle")
+	content, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, "seen by stat", string(content))
+}
+
+func testRenameToOwnName(t *testing.T, f *fixture) {
+	requirePrograms(t, "python3")
+	f.PutFile("cut.edl", []byte("original"))
+	// A blocked rename in the test's own process could not be ended.
+	f.first.requireScript(fmt.Sprintf(`exec python3 -c 'import os, pathlib
+os.listdir(); pathlib.Path("%s").write_text("theirs"); os.rename("cut.edl", "cut.edl")'`, f.second.getPath("cut.edl")))
+	f.first.requireFile("cut.edl", "theirs")
+}
+
+func TestUnavailableFileBlocksOnlyItsReads(t *testing.T) {
+	c := startCluster(t)
+	f := newFixture(t, c, "--timeout", "20s")
+	c.WaitHealthy()
+	c.MustRun("repair", "pause")
+	c.Kill("node-0", "node-1", "node-2")
+	f.PutFile("degraded", []byte(makeText("degraded", 50_000)))
+	c.Start("node-0", "node-1", "node-2")
+	c.WaitReady("node-0", "node-1", "node-2")
+	c.Kill("node-7", "node-8", "node-9")
+	waitUntil(t, func() bool {
+		_, err := f.PutBytes(t.Context(), "probe", nil, client.PutOptions{})
+		return err == nil
+	})
+	require.Equal(t, "50000\n", f.first.requireScript("stat -c %s degraded; : <degraded; unlink degraded"))
+	f.RequireAbsent("degraded")
+}
