@@ -55,6 +55,9 @@ var (
 	ErrTooLarge         error = &causeError{ErrInvalid, history.StatusTooLarge.String()}
 )
 
+// ErrDeniedByPeer is the cause of an ErrPermission with which a node or a home has refused this process's own credentials.
+var ErrDeniedByPeer = wire.ErrPermission
+
 type causeError struct {
 	class   error
 	message string

@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // apiError is an S3 error response.
@@ -55,6 +56,8 @@ var clientErrors = []struct {
 	{client.ErrAllocationNotEmpty, &apiError{http.StatusConflict, "BucketNotEmpty", "the bucket is not empty"}},
 	{client.ErrConflict, &apiError{http.StatusConflict, "OperationAborted", "another write changed this key while this one was in progress; " +
 		"repeat the request, or enable the allocation's last-writer-wins setting (ostraka allocation set)"}},
+	// A gateway's certificate permits everything, so a node or a home refuses only one that was removed or replaced.
+	{engine.ErrDeniedByPeer, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "this gateway's certificate is refused"}},
 	{client.ErrPermission, &apiError{http.StatusForbidden, "AccessDenied", ""}},
 	{client.ErrQuotaExceeded, &apiError{http.StatusForbidden, "QuotaExceeded", ""}},
 	{client.ErrNoSpace, &apiError{http.StatusInsufficientStorage, "InsufficientStorage", ""}},

@@ -189,3 +189,5 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Saves fail behind a large rename](write-behind-large-rename.md)
 - [Writes failed beside a slow, isolated or full member](writes-beside-impaired-members.md)
 - [Writes gave up while a quorum kept answering them](writes-give-up-with-a-quorum.md)
+- [The revoked first admin key created a lasting key on empty controllers](revoked-first-admin-key.md)
+- [A valid key was denied during a recovery, and by a removed gateway](valid-key-denied.md)

@@ -3,6 +3,8 @@
 package mutants
 
 const (
+	provisionalKeysFile = "controlplane/recovery/provisional_keys.go"
+
 	latestKeyTest = "internal/controlplane/recovery.TestLatestVersionOfAKeyPrevails"
 	peerKeysTest  = "internal/controlplane/api.TestNodesKeepKeysCurrentWithoutControllers"
 )
@@ -13,6 +15,23 @@ var _ = registerMutants([]mutant{
 	{"revoked-key-is-restored", peerKeysTest, []edit{{"controlplane/api/peer_revocations.go", "> key.ReductionCount", "== 2"}}},
 	{"outdated-key-is-changed", "internal/controlplane/server.TestGrantsDoNotChangeWhileAllRecordersOfAChangeMayBeUnreported", []edit{
 		{"controlplane/server/keys.go", "recovery.ChangeGrants.CheckTransaction(t)", "recovery.UseKeys.CheckTransaction(t)"},
+	}},
+	{"provisional-key-lasts", "internal/controlplane/server.TestRevokedFirstAdminKeyChangesNothingThroughEmptyControllers", []edit{
+		{provisionalKeysFile, "t.RevokeKey(record)", "_ = record"},
+	}},
+	{"later-revocation-takes-provisional-keys", "internal/controlplane/server.TestKeysThatAValidFirstAdminKeyCreatesOnEmptyControllersLast",
+		[]edit{{provisionalKeysFile, " && submission.Progress.Position.ChangeSerial < restorations[0].NextSerial", ""}}},
+	{"provisional-key-takes-an-id", "internal/controlplane/recovery.TestProvisionalKeyWithTheIDOfAValidKeyDoesNotRevokeIt", []edit{
+		{"controlplane/recovery/keys.go", " && !displacesProvisionalKey(t, record)", ""},
+	}},
+	{"restored-state-without-nodes-creates-keys", "internal/controlplane/server.TestBackupFromBeforeTheFirstNodeCreatesNoKey", []edit{
+		{provisionalKeysFile, "len(t.Base.Nodes) == 0", "false"},
+	}},
+	{"unverified-state-denies-keys", "internal/controlplane/server.TestLaterKeyIsNotDeniedBeforeTheNodesAreHeard", []edit{
+		{"controlplane/recovery/keys.go", "return DenyKey.CheckState(s)", "return nil"},
+	}},
+	{"interrupted-submission-is-merged", "internal/controlplane/server.TestCatalogOfAnInterruptedSubmissionStopsNoRecovery", []edit{
+		{"controlplane/recovery/origin.go", "t.Header.LastGroupID == 0 && (", "false && ("},
 	}},
 	{"torn-log-votes", "internal/controlplane/etcdmember.TestTornLogRejoinsUnlessNoMajorityCouldAdmitIt", []edit{
 		{"controlplane/etcdmember/raft_log.go", "return errTornLog", "return nil"},

@@ -12,7 +12,7 @@ import (
 // after it prevails over every lost one. It reports false if the transaction is full, and must then be repeated.
 func MergeShard(t *state.Transaction, shard *state.Shard) (isMerged bool) {
 	for _, record := range shard.Keys {
-		if !isLaterKey(record, t.Keys.Get(record.ID)) {
+		if !isLaterKey(record, t.Keys.Get(record.ID)) && !displacesProvisionalKey(t, record) {
 			continue
 		}
 		if t.ByteCount >= state.MaxBatchBytes {
@@ -47,4 +47,12 @@ func mergeRevokedKey(t *state.Transaction, id string) {
 	if stored := cmp.Or(t.Keys.Get(id), &state.KeyRecord{Key: api.Key{ID: id}}); !stored.IsRevoked && security.IsAccessKeyID(id) {
 		t.RevokeKey(stored)
 	}
+}
+
+// CheckKeyCanBeDenied precedes the answer that a key is unknown or revoked. A lost change may have created one that has no record.
+func CheckKeyCanBeDenied(s *state.State, id string) error {
+	if s.GetKeyRecord(id) != nil || !security.IsAccessKeyID(id) {
+		return nil
+	}
+	return DenyKey.CheckState(s)
 }

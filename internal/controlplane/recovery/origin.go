@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"encoding/hex"
 	"maps"
 	"slices"
@@ -45,4 +46,11 @@ func mergeOrigin(t *state.Transaction, from security.Peer, submission *api.Recor
 	}
 	t.Header.Origin = progress.Origin
 	return nil
+}
+
+// PrecedesSubmission reports whether the state has no group, and has yet to merge the sender's origin. The sender's catalog and shards
+// then belong to a submission that began on another state, and would count as what this one has issued.
+func PrecedesSubmission(t *state.Transaction, sender security.Peer) bool {
+	record := t.Names.Get(state.FormatNameKey(sender.Role, sender.Name))
+	return t.Header.LastGroupID == 0 && (record == nil || !bytes.Equal(record.PublicKey, sender.PublicKey[:]))
 }

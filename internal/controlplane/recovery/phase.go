@@ -19,6 +19,7 @@ const (
 	// PhaseConfirming means that the state has every group, and that some wait for their members.
 	PhaseConfirming
 	// PhaseNew has too few nodes for an allocation. Controllers that have lost everything look the same, until a node with data calls.
+	// Those nodes may know the admin key of the controllers' secrets as revoked: see provisional_keys.go.
 	PhaseNew
 	// PhaseCurrent means that the state has every acknowledged change that a remaining node can know.
 	PhaseCurrent
@@ -46,6 +47,10 @@ const (
 	RaiseVersion
 	// ChangeGrants changes a key's grants. A recovery keeps one whole record, so the state must have the latest.
 	ChangeGrants
+	// PauseRepair pauses or resumes repair. A recovery keeps that, so the caller must be known not to be revoked.
+	PauseRepair
+	// DenyKey answers that an access key without any record does not exist, also by omitting it from a listing.
+	DenyKey
 )
 
 // phases has the operations that each phase permits, and the cause of its refusals.
@@ -54,13 +59,13 @@ var phases = [...]struct {
 	cause     string
 }{
 	PhaseUnverified: {0, "the controllers wait for nodes to verify that their state is current"},
-	PhaseCollecting: {UseKeys | UseGroups | ReplaceLaterMap, "the controllers are recovering their state from the nodes"},
+	PhaseCollecting: {UseKeys | PauseRepair | UseGroups | ReplaceLaterMap, "the controllers are recovering their state from the nodes"},
 	PhaseIncomplete: {
-		UseKeys | UseGroups | ReplaceLaterMap | ReplaceCertificate,
+		UseKeys | PauseRepair | UseGroups | ReplaceLaterMap | ReplaceCertificate,
 		"the nodes that have not called since the controllers started may have further allocations",
 	},
 	PhaseConfirming: {
-		UseKeys | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk | ChangeGrants,
+		UseKeys | PauseRepair | DenyKey | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk | ChangeGrants,
 		"the controllers have heard too few members of some group, which may have further allocations",
 	},
 	PhaseNew: {
@@ -76,13 +81,16 @@ func GetPhase(s *state.State) Phase {
 	switch {
 	case !isVerified(s) || (isCollecting(h) && countHeardNodes(s) < CountRequiredVerifiers(s)):
 		return PhaseUnverified
+	case len(s.Nodes)+countUnlistedNodes(s) == 0:
+		// This includes the restore of a backup from before the first node, which no node verifies.
+		return PhaseNew
 	case isCollecting(h):
 		return PhaseCollecting
 	case h.IsIncomplete && !h.HasAllGroups:
 		return PhaseIncomplete
 	case h.IsIncomplete || h.Recovery.IsActive:
 		return PhaseConfirming
-	case len(s.Nodes) == 0 || precedesFirstGroup(s):
+	case precedesFirstGroup(s):
 		return PhaseNew
 	default:
 		return PhaseCurrent

@@ -34,10 +34,14 @@ func NeedsMerge(s *state.State, id cluster.NodeID, submission *api.RecordSubmiss
 // MergeTopology adds the nodes and groups of a submission, and reports whether that has begun a recovery.
 // Each part only moves forward, so the order of the nodes does not matter.
 func MergeTopology(t *state.Transaction, from security.Peer, submission *api.RecordSubmission, controllerCount int) (bool, error) {
+	previousOrigin := t.Header.Origin
 	if err := mergeOrigin(t, from, submission, controllerCount); err != nil {
 		return false, err
 	}
 	hasBegun := mergePosition(t, submission.Progress)
+	if t.Header.Origin != previousOrigin {
+		markProvisionalKeys(t)
+	}
 	mergeNodes(t, cluster.NodeID(from.ID), submission)
 	MergeGroups(t, cluster.NodeID(from.ID), &submission.Topology)
 	return hasBegun, nil
@@ -46,6 +50,7 @@ func MergeTopology(t *state.Transaction, from security.Peer, submission *api.Rec
 // CompleteSubmission counts the node as heard. Its topology, its revocations and its catalog must have been merged.
 func CompleteSubmission(t *state.Transaction, from security.Peer, submission *api.RecordSubmission) {
 	id := cluster.NodeID(from.ID)
+	judgeProvisionalKeys(t, submission)
 	mergeGateways(t, submission.Topology.Gateways)
 	replaceOutdatedCertificate(t, from, submission.Progress)
 	receipt := newReceipt(t, id, submission)

@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
@@ -42,7 +43,14 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 		}
 		return caller{Peer: peer, kind: gateways}, nil
 	case security.RoleAccessKey:
-		key := etcdmember.ReadState(c.mirror, func(s *state.State) *api.Key { return s.GetKey(peer.Name) })
+		var key *api.Key
+		err := etcdmember.ReadState(c.mirror, func(s *state.State) error {
+			key = s.GetKey(peer.Name)
+			return recovery.CheckKeyCanBeDenied(s, peer.Name)
+		})
+		if err != nil {
+			return caller{}, err
+		}
 		if key == nil || !api.IsKeyHolder(key, peer) {
 			return caller{}, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
@@ -29,7 +30,7 @@ func (c *controller) removeGateway(ctx context.Context, _ caller, name *string) 
 	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
 		record := t.Names.Get(state.FormatNameKey(security.RoleGateway, *name))
 		if record == nil {
-			return api.NewError(api.ErrNotFound, "gateway %.80q", *name)
+			return cmp.Or[error](recovery.DenyKey.CheckTransaction(t), api.NewError(api.ErrNotFound, "gateway %.80q", *name))
 		}
 		t.Gateways.Put(cluster.GatewayID(record.ID), cluster.Gateway{ID: cluster.GatewayID(record.ID), Name: *name, IsRemoved: true})
 		return nil

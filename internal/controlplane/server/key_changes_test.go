@@ -62,12 +62,8 @@ func TestGrantsDoNotChangeWhileAllRecordersOfAChangeMayBeUnreported(t *testing.T
 	require.NoError(t, c.setGrant(key, "film", api.AccessNone))
 	rollBack(recorders...)
 	waitForOutdated := c.restartNodes(outdated...)
-	waitUntil(t, func() bool {
-		for _, err := range c.admin.ScanKeys(t.Context()) {
-			return err == nil
-		}
-		return false
-	})
+	// A scrub needs only that the caller's key is accepted.
+	waitUntil(t, func() bool { return c.admin.StartScrub(t.Context()) == nil })
 	err := c.setGrant(key, "sequel", api.AccessNone)
 	c.restartNodes(recorders...)()
 	waitForOutdated()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -32,6 +33,9 @@ func (c *controller) createKey(ctx context.Context, _ caller, request *api.KeyCr
 	}
 	record := state.NewKeyRecord(request.AccessKey, request.KeyOptions)
 	return etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (_ api.Key, err error) {
+		if err := recovery.CheckKeyCanBeCreated(t); err != nil {
+			return api.Key{}, err
+		}
 		if existing := t.Keys.Get(record.ID); existing != nil {
 			if existing.Secret.Equals(record.Secret) {
 				return existing.Key, nil
@@ -72,7 +76,7 @@ func mergeGrants(t *state.Transaction, grants []api.Grant, updates map[string]ap
 			return nil, api.NewError(api.ErrInvalidArgument, "access to %.80q is %.40q, expected none, read or write", name, access)
 		case allocation == nil:
 			// This also holds for a removal, because a mistyped name would leave the intended grant in force.
-			return nil, api.NewError(api.ErrNotFound, "allocation %.80q", name)
+			return nil, cmp.Or[error](recovery.DenyName.CheckTransaction(t), api.NewError(api.ErrNotFound, "allocation %.80q", name))
 		case access == api.AccessNone:
 			delete(grantsByID, allocation.ID)
 		default:
@@ -101,7 +105,7 @@ func updateGrants(t *state.Transaction, request *api.GrantUpdate) (_ api.Key, er
 	}
 	stored := t.Keys.Get(request.KeyID)
 	if stored == nil || stored.IsRevoked {
-		return api.Key{}, newKeyNotFoundError(request.KeyID)
+		return api.Key{}, denyKey(t.Base, request.KeyID)
 	}
 	// Dropping a grant on a deleted allocation is no reduction.
 	previous, updated := stored.Key, *stored
@@ -124,7 +128,7 @@ func (c *controller) revokeKey(ctx context.Context, _ caller, id *string) (*api.
 	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
 		stored := t.Keys.Get(*id)
 		if stored == nil {
-			return newKeyNotFoundError(*id)
+			return denyKey(t.Base, *id)
 		}
 		if stored.Admin && !t.HasOtherAdmin(*id) {
 			return api.NewError(api.ErrInvalidArgument, "access key %s is the last admin key; create another first", *id)
@@ -138,17 +142,14 @@ func (c *controller) getKey(_ context.Context, from caller, id *string) (*api.Ke
 	if from.kind == users && *id != from.Name {
 		return nil, api.NewError(api.ErrPermission, "access key %s may read only itself", from.Name)
 	}
-	key := etcdmember.ReadState(c.mirror, func(s *state.State) *api.Key {
-		stored := s.GetKey(*id)
-		if stored == nil {
-			return nil
-		}
-		return new(from.addDataGrants(s, updateGrantNames(s, *stored)))
-	})
-	if key == nil {
-		return nil, newKeyNotFoundError(*id)
+	c.mirror.Mutex.RLock()
+	defer c.mirror.Mutex.RUnlock()
+	s := c.mirror.State
+	stored := s.GetKey(*id)
+	if stored == nil {
+		return nil, denyKey(s, *id)
 	}
-	return new(from.getVisibleKey(*key)), nil
+	return new(from.getVisibleKey(from.addDataGrants(s, updateGrantNames(s, *stored)))), nil
 }
 
 // getVisibleKey keeps the secret only for a gateway, which needs it to verify signatures.
@@ -160,22 +161,29 @@ func (from caller) getVisibleKey(key api.Key) api.Key {
 }
 
 func (c *controller) getKeyName(_ context.Context, _ caller, id *string) (*string, error) {
-	record := etcdmember.ReadState(c.mirror, func(s *state.State) *state.KeyRecord { return s.GetKeyRecord(*id) })
+	c.mirror.Mutex.RLock()
+	defer c.mirror.Mutex.RUnlock()
+	record := c.mirror.State.GetKeyRecord(*id)
 	if record == nil {
-		return nil, newKeyNotFoundError(*id)
+		return nil, denyKey(c.mirror.State, *id)
 	}
 	return &record.Name, nil
 }
 
 func (c *controller) listKeys(_ context.Context, from caller, query *api.KeyQuery) (*api.Page[api.Key], error) {
-	return etcdmember.ReadState(c.mirror, func(s *state.State) *api.Page[api.Key] {
-		visibleKeys := func(yield func(api.Key) bool) {
-			s.ScanKeys(query.After)(func(key *api.Key) bool {
-				return yield(from.getVisibleKey(from.addDataGrants(s, removeDeadGrants(s, *key))))
-			})
-		}
-		return collectPage(visibleKeys, query.Limit, func(key api.Key) string { return key.ID })
-	}), nil
+	c.mirror.Mutex.RLock()
+	defer c.mirror.Mutex.RUnlock()
+	s := c.mirror.State
+	// A gateway only fills its cache from the listing, and looks up each key that it lacks.
+	if err := recovery.DenyKey.CheckState(s); err != nil && from.kind != gateways {
+		return nil, err
+	}
+	visibleKeys := func(yield func(api.Key) bool) {
+		s.ScanKeys(query.After)(func(key *api.Key) bool {
+			return yield(from.getVisibleKey(from.addDataGrants(s, removeDeadGrants(s, *key))))
+		})
+	}
+	return collectPage(visibleKeys, query.Limit, func(key api.Key) string { return key.ID }), nil
 }
 
 // removeDeadGrants leaves out the grants on deleted allocations. They stay stored until the key changes, and permit nothing.
@@ -197,8 +205,10 @@ func updateGrantNames(s *state.State, key api.Key) api.Key {
 	return key
 }
 
-func newKeyNotFoundError(id string) error {
-	return api.NewError(api.ErrNotFound, "access key %q is unknown or revoked", describeKeyID(id))
+// denyKey returns the error for a key that s does not have as valid.
+func denyKey(s *state.State, id string) error {
+	return cmp.Or[error](recovery.CheckKeyCanBeDenied(s, id),
+		api.NewError(api.ErrNotFound, "access key %q is unknown or revoked", describeKeyID(id)))
 }
 
 // describeKeyID omits text that is no key ID, because it may be a secret that was pasted in place of one.

@@ -49,8 +49,8 @@ func getError[Result any](_ Result, err error) error { return err }
 func TestOnlyGatewaysReceiveSecrets(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	key := c.createKey(api.KeyOptions{Name: "editor"})
-	for client, expected := range map[*api.Client]security.Secret{c.startGateway(): key.Secret, c.startNodes(1)[0].Client: "", c.admin: ""} {
+	node, key := c.startNodes(cluster.MemberCount)[0], c.createKey(api.KeyOptions{Name: "editor"})
+	for client, expected := range map[*api.Client]security.Secret{c.startGateway(): key.Secret, node.Client: "", c.admin: ""} {
 		record, err := client.GetKey(t.Context(), key.ID)
 		require.NoError(t, err)
 		require.Equal(t, expected, record.Secret)

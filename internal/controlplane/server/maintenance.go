@@ -4,11 +4,15 @@ import (
 	"context"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 func (c *controller) setRepairPaused(ctx context.Context, _ caller, isPaused *bool) (*api.Empty, error) {
 	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
+		if err := recovery.PauseRepair.CheckTransaction(t); err != nil {
+			return err
+		}
 		t.PutRepairPause(state.RepairPause{IsPaused: *isPaused, Serial: t.GetChangeSerial()})
 		return nil
 	})

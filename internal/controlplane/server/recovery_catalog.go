@@ -36,7 +36,9 @@ func (c *controller) listCatalog(_ context.Context, from caller, query *api.Cata
 // mergeCatalog adds the allocations and tombstones that a node has and the state lacks. Only a group's nodes speak for it.
 func (c *controller) mergeCatalog(ctx context.Context, from caller, entries *[]api.CatalogEntry) (*api.Empty, error) {
 	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
-		recovery.MergeCatalog(t, cluster.NodeID(from.ID), *entries)
+		if !recovery.PrecedesSubmission(t, from.Peer) {
+			recovery.MergeCatalog(t, cluster.NodeID(from.ID), *entries)
+		}
 		return nil
 	})
 }

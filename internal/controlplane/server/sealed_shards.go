@@ -54,7 +54,8 @@ func (c *controller) mergeShards(ctx context.Context, from caller, page *[]api.S
 	}
 	for isFull := true; err == nil && isFull; {
 		err = c.writer.Write(ctx, func(t *state.Transaction) error {
-			isFull = slices.ContainsFunc(shards, func(shard *state.Shard) bool { return !recovery.MergeShard(t, shard) })
+			isFull = !recovery.PrecedesSubmission(t, from.Peer) &&
+				slices.ContainsFunc(shards, func(shard *state.Shard) bool { return !recovery.MergeShard(t, shard) })
 			return nil
 		})
 	}

@@ -31,6 +31,7 @@ func (t *Transaction) HasOtherAdmin(id string) bool {
 // SupplyAdminKey stores the admin key of the controllers' secrets if the state has no valid admin key, and has never known this one.
 // The record has no serial, so that the nodes' copy replaces it.
 func (t *Transaction) SupplyAdminKey(key security.AccessKey) {
+	t.SuppliedKeyID = key.ID
 	if t.Keys.Get(key.ID) == nil && !t.HasOtherAdmin(key.ID) {
 		t.Keys.PutUnchanged(key.ID, NewKeyRecord(key, api.KeyOptions{Name: "admin", Admin: true}))
 	}

@@ -32,6 +32,8 @@ type Transaction struct {
 	FullNodes map[cluster.NodeID]bool
 	// Usage has the sizes by which new allocations are placed. It may be nil.
 	Usage *placement.Usage
+	// SuppliedKeyID is that of the admin key in the controllers' secrets.
+	SuppliedKeyID string
 
 	Names       overlay[string, NameRecord]
 	Nodes       overlay[cluster.NodeID, cluster.Node]
