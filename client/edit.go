@@ -39,7 +39,7 @@ type Edit struct {
 // Edit begins to change the current version of a file. ctx governs all calls of the Edit.
 func (a *Allocation) Edit(ctx context.Context, path string) (*Edit, error) {
 	e := &Edit{allocation: a, path: path}
-	e.store = content.Store{Handle: a.getHandle(), Cache: content.NewCache(editCacheBytes, nil), Lifetime: ctx}
+	e.store = content.Store{Handle: a.getHandle().WithSharedDeadline(), Cache: content.NewCache(editCacheBytes, nil), Lifetime: ctx}
 	if err := e.readBase(); err != nil {
 		return nil, e.wrapError(err)
 	}
@@ -50,7 +50,7 @@ func (a *Allocation) Edit(ctx context.Context, path string) (*Edit, error) {
 // readBase returns ErrConcurrentWrite if the path has another file than at the first call.
 func (e *Edit) readBase() error {
 	options := coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: e.path}}
-	result, err := e.allocation.beginCall().Read(e.store.Lifetime, api.AccessWrite, options)
+	result, err := e.store.Handle.BeginCall().Read(e.store.Lifetime, api.AccessWrite, options)
 	switch {
 	case err != nil:
 		return err
@@ -152,7 +152,7 @@ func (e *Edit) commitDraft(condition Condition, isAppend bool) (WriteResult, err
 	m.AddCondition(history.Condition{Kind: history.ConditionFile, Path: e.path, FileID: e.file.ID, ContentVersion: e.file.ContentVersion})
 	attributes := posixattr.Metadata{}.EncodeForNewContent(e.path, engine.DecodeAttributes(e.file.Attributes))
 	prepared.AddTo(&m.Mutation, history.Change{Path: e.path, Source: e.path, FileID: e.file.ID, IsAppend: isAppend}, attributes)
-	result, err := e.allocation.beginCall().CommitConditional(ctx, e.store.Allocation, &m.Mutation, 0)
+	result, err := e.store.Handle.BeginCall().CommitConditional(ctx, e.store.Allocation, &m.Mutation, 0)
 	if result.Status == history.StatusConditionFailed && int(result.Index) == len(m.Operation.Conditions)-1 {
 		err = ErrConcurrentWrite
 	}

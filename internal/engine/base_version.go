@@ -40,9 +40,9 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 	}
 	// Staged blobs go to the ID that this read finds, so it checks the write grant.
 	err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) error {
-		defer c.recordRead(c.engine.env.Clock.GetElapsed())
+		defer c.recordRead(id, c.engine.env.Clock.GetElapsed())
 		read, err := wait.ForCallback(ctx, func(done func(*coordinator.ReadResult, error)) {
-			c.engine.router.GetCoordinator(id).ReadWithBase(query, c.engine.convertToElapsed(startedAt), done)
+			c.engine.router.GetCoordinator(id).ReadWithBase(query, c.engine.convertToElapsed(startedAt), c.getRefusalTime(), done)
 		})
 		if err != nil {
 			return err
@@ -134,7 +134,7 @@ func (t *BaseTracker) readBase() {
 // requireBase begins the read at once if it has not begun, and waits for it. Calls may be concurrent.
 func (c Call) requireBase(ctx context.Context, t *BaseTracker) (BaseVersion, error) {
 	// The read of a batch belongs to another call.
-	defer c.recordRead(c.engine.env.Clock.GetElapsed())
+	defer c.recordWait(c.engine.env.Clock.GetElapsed())
 	if t.timer.Stop() {
 		go t.readBase()
 	}

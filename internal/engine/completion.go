@@ -56,7 +56,7 @@ func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (
 		completion.Attributes[index].Value = strings.Join(digests[:min(len(digests), maxEqualCompletionCount)], " ")
 		if duration := time.Since(commitStart); duration < deadline.Timeout {
 			// No write quorum may have answered since commitStart. A longer commit has made progress, which restarts the timeout.
-			c.recordRead(c.engine.env.Clock.GetElapsed() - duration)
+			c.recordWait(c.engine.env.Clock.GetElapsed() - duration)
 		}
 		result, err = commit(history.Condition{Kind: history.ConditionVersion, Path: completion.Path, Version: pair.file.Version})
 		if !errors.Is(err, ErrConditionFailed) {

@@ -185,6 +185,14 @@ func (c *conflictTransport) Call(node cluster.NodeID, class wire.TrafficClass, r
 // GetProgressTime hides the progress of the connections, which a lost node would not make.
 func (*conflictTransport) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }
 
+// GetContactTime hides the pings, which a lost node would not answer.
+func (c *conflictTransport) GetContactTime(node cluster.NodeID) time.Duration {
+	if node <= c.lastLostNode && c.hasConflict.Load() {
+		return 0
+	}
+	return c.Transport.GetContactTime(node)
+}
+
 func isConflictOutcome(outcome history.Outcome) bool {
 	return len(outcome.Results) > 0 && outcome.Results[0].Status == history.StatusConflict
 }

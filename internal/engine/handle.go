@@ -3,8 +3,10 @@ package engine
 import (
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -23,7 +25,7 @@ type Handle struct {
 	startedAt time.Time
 	// tracker is nil unless the handle comes from TrackStartTime.
 	tracker *BaseTracker
-	// requestDeadline is nil unless the handle comes from NewRequestHandle.
+	// requestDeadline is nil unless the handle comes from NewRequestHandle or WithSharedDeadline.
 	requestDeadline *deadline.Deadline
 }
 
@@ -36,6 +38,13 @@ func (e *Engine) NewHandle(name string) *Handle {
 // and each call checks its grant on the allocation that the name then has. All calls on the handle share requestDeadline.
 func (e *Engine) NewRequestHandle(name string, key *api.Key, requestDeadline *deadline.Deadline) *Handle {
 	return &Handle{engine: e, name: name, author: key.ID, key: key, requestDeadline: requestDeadline}
+}
+
+// WithSharedDeadline returns a handle whose calls are the steps of one call of a user.
+func (h *Handle) WithSharedDeadline() *Handle {
+	shared := *h
+	shared.requestDeadline = h.BeginCall().deadline
+	return &shared
 }
 
 // GetName returns the allocation's name.
@@ -99,7 +108,21 @@ func (h *Handle) BeginCall() Call {
 // WithHandle continues the call on another handle, such as the source of a copy.
 func (c Call) WithHandle(other *Handle) Call { return Call{other, c.deadline} }
 
-// recordRead follows a wait for a read quorum that began at the elapsed time start.
-func (c Call) recordRead(start time.Duration) {
+// recordRead follows a wait for a read quorum of the allocation id that began at the elapsed time start.
+func (c Call) recordRead(id cluster.AllocationID, start time.Duration) {
+	now := c.engine.env.Clock.GetElapsed()
+	c.deadline.RecordRead(start, now)
+	if c.deadline.GetTime(now) <= now+deadline.Timeout-coordinator.ContactDelay {
+		c.deadline.RecordContact(coordinator.FindQuorumContact(c.engine.env, id.Group))
+	}
+}
+
+// recordWait is recordRead for a wait that leaves the contact with a quorum to the next step.
+func (c Call) recordWait(start time.Duration) {
 	c.deadline.RecordRead(start, c.engine.env.Clock.GetElapsed())
+}
+
+// getRefusalTime returns the elapsed time from which the call begins no further step, unless it has contact with a write quorum.
+func (c Call) getRefusalTime() time.Duration {
+	return c.deadline.GetTime(c.engine.env.Clock.GetElapsed()) + coordinator.RefusalTimeout - deadline.Timeout
 }

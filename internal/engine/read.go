@@ -30,6 +30,9 @@ func (c Call) Read(ctx context.Context, access api.Access, options coordinator.R
 		return ReadResult{}, MakeInvalidError("%v", err)
 	}
 	err = c.runResolved(ctx, access, func(id cluster.AllocationID) (err error) {
+		if access == api.AccessWrite {
+			options.Deadline = c.getRefusalTime()
+		}
 		result, err = c.ReadAllocation(ctx, id, options)
 		return err
 	})
@@ -93,6 +96,7 @@ func (h *Handle) StartDownload(ctx context.Context, result *ReadResult, offset, 
 
 // DownloadExtent returns the bytes of one extent of the allocation id, in a new buffer.
 func (h *Handle) DownloadExtent(ctx context.Context, id cluster.AllocationID, extent history.Extent) ([]byte, error) {
+	defer h.BeginCall().recordRead(id, h.engine.env.Clock.GetElapsed())
 	download := transfer.NewDownload(ctx, h.engine.env, id, []history.Extent{extent}, false)
 	defer download.Close()
 	data := make([]byte, 0, extent.Length)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
-	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
@@ -14,7 +13,7 @@ import (
 
 // readQuorum is coordinator.Coordinator.Read until ctx ends.
 func (c Call) readQuorum(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (*coordinator.ReadResult, error) {
-	defer c.recordRead(c.engine.env.Clock.GetElapsed())
+	defer c.recordRead(id, c.engine.env.Clock.GetElapsed())
 	return wait.ForCallback(ctx, func(done func(*coordinator.ReadResult, error)) {
 		c.engine.router.GetCoordinator(id).Read(options, done)
 	})
@@ -25,7 +24,7 @@ func (c Call) commitWrite(ctx context.Context, r staging.Router, write router.Wr
 	if err := ctx.Err(); err != nil {
 		return history.Result{}, err
 	}
-	write.Deadline = c.deadline.GetTime(c.engine.env.Clock.GetElapsed()) + router.RefusalTimeout - deadline.Timeout
+	write.Deadline = c.getRefusalTime()
 	done := make(chan wait.Outcome[history.Result], 1)
 	cancel := c.engine.stager.Commit(r, write, func(result history.Result, err error) {
 		done <- wait.Outcome[history.Result]{Value: result, Err: err}

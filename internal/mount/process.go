@@ -20,8 +20,9 @@ const (
 	// threadRetention is how long the table keeps an idle thread.
 	threadRetention = 2 * time.Minute
 	// interruptingSignals omits those that programs get routinely, such as SIGCHLD, and SIGURG in Go. A fatal signal shows as SIGKILL.
-	interruptingSignals = 1<<(unix.SIGKILL-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGTERM-1) | 1<<(unix.SIGHUP-1) |
-		1<<(unix.SIGQUIT-1) | 1<<(unix.SIGALRM-1)
+	interruptingSignals = 1<<(unix.SIGKILL-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGTERM-1) | 1<<(unix.SIGHUP-1) | 1<<(unix.SIGQUIT-1)
+	// lockInterruptingSignals adds the timeout of flock -w. Other programs, such as git, get it each second from a progress timer.
+	lockInterruptingSignals = interruptingSignals | 1<<(unix.SIGALRM-1)
 )
 
 // process identifies the sender of a request.
@@ -103,10 +104,10 @@ func listAncestorIDs(processID int) (ancestorIDs []int) {
 }
 
 // hasInterruptingSignal is also true if the thread cannot be inspected.
-func hasInterruptingSignal(threadID uint32) bool {
+func hasInterruptingSignal(threadID uint32, signals uint64) bool {
 	status := readThreadStatus(threadID)
 	for _, field := range []string{"SigPnd", "ShdPnd"} {
-		if pending, err := strconv.ParseUint(findStatusField(status, field), 16, 64); err != nil || pending&interruptingSignals != 0 {
+		if pending, err := strconv.ParseUint(findStatusField(status, field), 16, 64); err != nil || pending&signals != 0 {
 			return true
 		}
 	}

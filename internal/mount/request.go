@@ -58,12 +58,12 @@ func (f *fileSystem) serveRequest(
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	threadID, n := header.Pid, f.getNode(header.NodeId)
-	delay := interruptDelay
+	delay, signals := interruptDelay, uint64(interruptingSignals)
 	if header.Opcode == waitingLockOpcode {
-		delay = signalPollInterval
+		delay, signals = signalPollInterval, lockInterruptingSignals
 	}
 	defer time.AfterFunc(delay, func() {
-		waitForInterruption(ctx, interrupted, threadID)
+		waitForInterruption(ctx, interrupted, threadID, signals)
 		cancel()
 	}).Stop()
 	var err error
@@ -101,8 +101,8 @@ func (f *fileSystem) runPathCall(header *fuse.InHeader, call func() error) error
 }
 
 // waitForInterruption polls, because the kernel announces only the first signal, which may be one that ends nothing.
-func waitForInterruption(ctx context.Context, interrupted <-chan struct{}, threadID uint32) {
-	for isWaiting := wait.ReceiveSignal(ctx, interrupted); isWaiting && !hasInterruptingSignal(threadID); {
+func waitForInterruption(ctx context.Context, interrupted <-chan struct{}, threadID uint32, signals uint64) {
+	for isWaiting := wait.ReceiveSignal(ctx, interrupted); isWaiting && !hasInterruptingSignal(threadID, signals); {
 		isWaiting = wait.Sleep(ctx, signalPollInterval)
 	}
 }

@@ -17,6 +17,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Bucket calls trusted the cache of names, or discarded it](bucket-name-cache.md)
 - [Bulk deletions in one bucket made others fail](bulk-delete-overload.md)
 - [A full member cannot delete many keys](bulk-deletion-fills-filesystem.md)
+- [Each step of a call had its own timeout](call-deadline.md)
 - [After a restart of the controllers, running nodes counted as down](catalogs-delay-heartbeats.md)
 - [A removal or revocation was acknowledged before any node had synced it](changes-acknowledged-before-witnesses.md)
 - [rclone skipped changed files that the CLI had stored](cli-files-without-md5.md)
@@ -162,6 +163,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Commands on one file or link ignored the working copy](single-entry-commands.md)
 - [Slots moved to full nodes, and to a node whose files were deleted](slots-moved-to-unfit-nodes.md)
 - [A forced deletion outlasted its quorum by over 5 s](slow-forced-deletion.md)
+- [Slow rounds lost their ballots, and writes failed beside a quorum](slow-rounds-lose-ballots.md)
 - [A recovery did not end if stale nodes had registered first](stale-nodes-block-recovery.md)
 - [Stalled downloads held their read-ahead](stalled-downloads.md)
 - [A stalled reader of the log stopped a server](stalled-log-stops-server.md)

@@ -41,6 +41,8 @@ Excusing fast attempts too made a write that is always preempted exceed 5 s. Exc
 
 ## Open: rounds of seconds
 
+The [call deadline](call-deadline.md) has since fixed this for writes. The rest of this section describes the earlier state.
+
 A write still fails if its rounds together exceed 4 s (`TestKnownBugWriteFailsIfEachRoundTakesSeconds`). A coordinator cannot tell such members from lost ones, and must refuse within 5 s.
 
 That is the likely cause of 169 failures with a quorum in one fault test with `-race`, at a load average of 280. The instrumented test at 600 operations a second, on cores that other work shared:

@@ -76,7 +76,7 @@ func (s *shell) runCommand(command string) (output string) {
 func TestLostQuorum(t *testing.T) {
 	c := startCluster(t)
 	f := newFixture(t, c, "--timeout", "10m")
-	shortTimeout := f.startMount("--timeout", "1s", f.GetName())
+	shortTimeout, longerTimeout := f.startMount("--timeout", "1s", f.GetName()), f.startMount("--timeout", "2s", f.GetName())
 	f.first.requireScript("printf old >file; printf old, >log")
 	f.second.requireFile("log", "old,")
 	c.WaitHealthy()
@@ -95,6 +95,10 @@ func TestLostQuorum(t *testing.T) {
 	require.Equal(t, []string{"unsaved"}, shortTimeout.readUnsavedFiles())
 	require.Contains(t, shortTimeout.readLog(), "unsaved_file="+shortTimeout.cacheDirectory)
 	require.Equal(t, "124\n", f.second.requireScript("timeout 0.1 ln -s file interrupted || echo $?"))
+	// SIGALRM, which git gets from its progress timer, ends no wait for a quorum. So the call lasts until the mount's timeout.
+	output, err = longerTimeout.runScript(`LC_ALL=C perl -e '$SIG{ALRM} = sub {}; alarm 1; mkdir "alarmed" or die $!'`)
+	require.Error(t, err)
+	require.Contains(t, output, "Input/output error")
 
 	c.Up()
 	require.NoError(t, waiting.Wait())

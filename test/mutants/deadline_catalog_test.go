@@ -7,6 +7,18 @@ var _ = registerMutants([]mutant{
 		{"engine/handle.go", "h.requestDeadline != nil", "false"},
 	}},
 	{"stall-not-counted", "internal/engine/deadline.TestOnlyRecentStallsCount", []edit{
-		{"engine/deadline/deadline.go", "return d.stallStart + Timeout", "return now + Timeout"},
+		{"engine/deadline/deadline.go", "return now + Timeout - d.waitDuration", "return now + Timeout"},
+	}},
+	{"homes-have-no-rank", "internal/node/node.TestHighestHomeWinsSplitPromisesAtOnce", []edit{
+		{"node/node/holder.go", "isHeld && !isOutranked", "isHeld && (true || isOutranked)"},
+	}},
+	{"six-members-prolong-a-decision", "internal/replication/coordinator.TestSixMembersDoNotProlongTheWaitForADecision", []edit{
+		{"replication/coordinator/read.go", "return min(progressAt, FindQuorumContact(env, r.group.ID))", "return progressAt"},
+	}},
+	{"read-ignores-deadline", "internal/engine/router.TestShortReadsDoNotDelayRefusal", []edit{
+		{"replication/coordinator/read.go", "return options.Deadline != 0 &&", "return false &&"},
+	}},
+	{"contact-extends-no-deadline", "internal/engine/router.TestReadsOutlastTheTimeoutBesideAWriteQuorum", []edit{
+		{"replication/coordinator/progress.go", "contactAt != 0 {", "false {"},
 	}},
 })

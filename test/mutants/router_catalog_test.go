@@ -65,6 +65,12 @@ var _ = registerMutants([]mutant{
 	{"members-hold-no-ballot", scenarioTests + "TestHomesWithDifferentMapsDoNotDuel", []edit{
 		{"node/node/holder.go", "return request.YieldsToHolder &&", "return false &&"},
 	}},
+	{"hold-ignores-rounds", "internal/node/node.TestGoClientDoesNotPreemptHolderWithinSlowRound", []edit{
+		{"node/node/holder.go", "(h.isInRound(hasTail) &&", "(false &&"},
+	}},
+	{"lost-ballot-counts-against-deadline", routerTests + "TestLostBallotsDoNotEndWriteBesideAQuorum", []edit{
+		{routerWriteFile, "hasReachedQuorum := isUnconfirmed ||", "hasReachedQuorum := false ||"},
+	}},
 	{"partitioned-gateways-displace", scenarioTests + "TestHomesThatCannotReachEachOtherDoNotDuel", []edit{
 		{routerChoiceFile, "hint != nil && hint.wasSuspected", "false && hint.wasSuspected"},
 	}},

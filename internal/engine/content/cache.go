@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
@@ -90,8 +91,9 @@ func (c *Cache) AddBlob(allocation cluster.AllocationID, blob history.Blob, data
 
 // readExtent copies the bytes of extent to output.
 func (c *Cache) readExtent(ctx context.Context, source *Source, extent history.Extent, output []byte) error {
+	start := time.Now()
 	err := c.copyRuns(ctx, c.requestBlocks(source, extent), extent.Offset, output)
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && time.Since(start) < source.Timeout {
 		// The failed fetch may have been an earlier reader's, whose timeout ended first.
 		err = c.copyRuns(ctx, c.requestBlocks(source, extent), extent.Offset, output)
 	}

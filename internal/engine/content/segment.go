@@ -3,6 +3,7 @@ package content
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/engine"
@@ -42,6 +43,15 @@ type upload struct {
 	isDone chan struct{}
 	body   *engine.PreparedBody
 	err    error
+}
+
+func (u *upload) hasEnded() bool {
+	select {
+	case <-u.isDone:
+		return true
+	default:
+		return false
+	}
 }
 
 // getSegmentCapacity returns the size of the segment that follows sealedBytes. The first ones are small, so that
@@ -96,8 +106,9 @@ func (d *Draft) waitForUploads(ctx context.Context, maxPendingCount int) error {
 	return nil
 }
 
-// waitForUpload makes two attempts, because the first may have failed in an outage that ended long ago.
+// waitForUpload repeats an upload that had failed before the call, or before the call's own timeout. Its outage may have ended.
 func (d *Draft) waitForUpload(ctx context.Context, s *segment) (err error) {
+	start, hadEnded := time.Now(), s.upload != nil && s.upload.hasEnded()
 	for range 2 {
 		if s.upload == nil {
 			d.startUpload(s)
@@ -114,6 +125,9 @@ func (d *Draft) waitForUpload(ctx context.Context, s *segment) (err error) {
 				s.staged.appendPart(part{extent: history.Extent{Blob: blob, Length: blob.Size}})
 			}
 			return nil
+		}
+		if !hadEnded && time.Since(start) >= d.source.Timeout {
+			break
 		}
 	}
 	return err

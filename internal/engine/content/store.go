@@ -68,10 +68,11 @@ func (s *Store) AbortContent(body *engine.PreparedBody) { s.Handle.AbortBody(bod
 
 // MakeSource returns the source of a file that was current at version.
 func (s *Store) MakeSource(version uint64) Source {
-	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: func(extent history.Extent) (data []byte, err error) {
+	return Source{Cache: s.Cache, Allocation: s.Allocation, Timeout: s.Timeout, Download: func(extent history.Extent) (data []byte, err error) {
 		mayBePruned := false
 		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
-			if data, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent); err == nil || errors.Is(err, wire.ErrOverloaded) {
+			data, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent)
+			if isOnlyAttempt := s.Timeout == 0; err == nil || isOnlyAttempt || errors.Is(err, wire.ErrOverloaded) {
 				return err
 			}
 			// The quorum may have returned just after the first failure, so only a second one shows that the content is gone.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"sort"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -16,6 +17,8 @@ type Source struct {
 	Allocation cluster.AllocationID
 	// Download returns the bytes of extent in a new buffer. It has its own timeout, because several readers share its result.
 	Download func(extent history.Extent) ([]byte, error)
+	// Timeout is Store.Timeout. A call that has waited for less repeats a failed transfer, which may have begun long before it.
+	Timeout time.Duration
 }
 
 // Version is the immutable content of a stored file. It is safe for concurrent use.

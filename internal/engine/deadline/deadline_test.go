@@ -15,40 +15,23 @@ func TestOnlyRecentStallsCount(t *testing.T) {
 		d.RecordRead(now-duration, now)
 	}
 	require.Equal(t, Timeout, d.GetTime(now))
-	simulateRead(minStall - 1)
-	require.Equal(t, now+Timeout, d.GetTime(now), "a prompt read is progress")
-
-	start := now
-	simulateRead(time.Second)
-	simulateRead(time.Second)
-	require.Equal(t, start+Timeout, d.GetTime(now))
-	d.RecordRead(start, now)
-	require.Equal(t, start+Timeout, d.GetTime(now), "overlapping waits count once")
-	simulateRead(time.Millisecond)
-	require.Equal(t, start+Timeout, d.GetTime(now), "a prompt read does not show a write quorum")
-
-	now += maxStallGap
-	require.Equal(t, now+Timeout, d.GetTime(now), "the call has waited for something else")
+	for range 300 {
+		simulateRead(10 * time.Millisecond)
+	}
+	require.Equal(t, Timeout, d.GetTime(now), "short reads must add up")
+	d.RecordRead(now-time.Second, now)
+	require.Equal(t, Timeout, d.GetTime(now), "overlapping reads must count once")
+	now += maxWaitGap
+	simulateRead(time.Second / 2)
+	require.Equal(t, Timeout+maxWaitGap, d.GetTime(now), "the time between two reads must not count")
+	d.RecordContact(0)
+	require.Equal(t, Timeout+maxWaitGap, d.GetTime(now))
+	d.RecordContact(now - time.Second)
+	require.Equal(t, now-time.Second+Timeout, d.GetTime(now))
+	now += maxWaitGap + 1
+	require.Equal(t, now+Timeout, d.GetTime(now))
 	simulateRead(time.Second)
 	require.Equal(t, now-time.Second+Timeout, d.GetTime(now))
-	d.RecordWriteQuorum()
-	require.Equal(t, now+Timeout, d.GetTime(now))
-}
-
-func TestConsecutiveShortReadsCountUpToALimit(t *testing.T) {
-	var d Deadline
-	var now time.Duration
-	simulateReads := func(readCount int) {
-		for range readCount {
-			now += minStall / 2
-			d.RecordRead(now-minStall/2, now)
-		}
-	}
-	simulateReads(3)
-	require.Equal(t, Timeout, d.GetTime(now))
-	simulateReads(100)
-	require.Equal(t, now+Timeout-maxSeriesCost, d.GetTime(now))
-	require.Equal(t, now+maxStallGap+Timeout, d.GetTime(now+maxStallGap))
 	d.RecordWriteQuorum()
 	require.Equal(t, now+Timeout, d.GetTime(now))
 }

@@ -81,6 +81,19 @@ func TestWritesFollowTheNamedHolderWhileOthersUseItToo(t *testing.T) {
 	b.requireRequestCounts(2, 0, 4)
 }
 
+func TestWritesFollowTheNamedHolderWhileItIsSlow(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []wire.WriteReply{makeRedirection(b.getHome(2))}
+	b.gateways[2].writeLatency = 3 * idlePeriod
+	b.router.Commit(makeTestWrite(), func(history.Result, error) {})
+	b.clock.Advance(2 * idlePeriod)
+	b.requireCommit()
+	b.requireRequestCounts(1, 0, 2)
+	b.clock.Advance(idlePeriod)
+	b.requireCommit()
+	b.requireRequestCounts(2, 0, 2)
+}
+
 // makeObservedWrite returns a write, and access to the submission of its latest attempt.
 func makeObservedWrite() (write Write, getSubmission func() *coordinator.Submission) {
 	var latest *coordinator.Submission

@@ -67,3 +67,12 @@ func TestFailedConfirmationEndsTheWriteInTime(t *testing.T) {
 		}
 	}
 }
+
+// A copy without extents in a spread allocation yields an epoch without the answer of any member.
+func TestConfirmationWithoutContactRestartsNoTimeoutAfterAFailedHome(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].writeLatency = 3750 * time.Millisecond
+	b.gateways[0].replies = []wire.WriteReply{{Attempt: wire.Attempt{Err: wire.ErrOutcomeUnknown, HasUnresolvedCopy: true}}}
+	b.gateways[1].lacksQuorum, b.gateways[2].lacksQuorum = true, true
+	b.requireFailureInTime(b.makeConfirmedWrite(time.Millisecond), wire.ErrOutcomeUnknown)
+}

@@ -103,6 +103,7 @@ func (a *remoteAttempt) checkHome() {
 		// A shorter silence may be that of a home which reads a burst. But a late attempt must end within its own timeout.
 		a.endAttempt(wire.Attempt{Err: errConnectionSilent, HasUnresolvedCopy: true})
 	default:
+		a.write.watchSlowAttempt(a.home, now)
 		a.timer.Reset(checkInterval)
 	}
 }

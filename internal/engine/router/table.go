@@ -38,6 +38,13 @@ func (e *entry) getHolder(now time.Duration) *holderHint {
 	return nil
 }
 
+// extendHolder makes hint last for idlePeriod from now, unless another has replaced it.
+func (e *entry) extendHolder(hint *holderHint, now time.Duration) {
+	if hint.expiresAt-now < idlePeriod-checkInterval {
+		e.holder.CompareAndSwap(hint, &holderHint{home: hint.home, expiresAt: now + idlePeriod, wasSuspected: hint.wasSuspected})
+	}
+}
+
 // coordinatorTable maps allocations to entries. Eviction needs no reference counts: a
 // caller that still holds an evicted coordinator merely competes with its successor for the ballot.
 type coordinatorTable struct {

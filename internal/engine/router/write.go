@@ -16,7 +16,7 @@ import (
 const (
 	// RefusalTimeout is the time from the start of a call after which no further attempt begins.
 	// Together with minAttemptTimeout, it keeps a write without a quorum within the promised 5 s.
-	RefusalTimeout    = 4400 * time.Millisecond
+	RefusalTimeout    = coordinator.RefusalTimeout
 	minAttemptTimeout = 500 * time.Millisecond
 	// maxQuorumFailures coordinators may find no quorum for one write. Each alone may be cut off from the nodes.
 	maxQuorumFailures = 3
@@ -38,7 +38,7 @@ type Write struct {
 	// Submission has a valid operation, its payloads and possibly its start time or base version. The router sets the rest.
 	Submission coordinator.Submission
 	// Deadline is the elapsed time after which no further attempt begins. If it is 0, it is RefusalTimeout from now.
-	// A coordinator that makes progress keeps a write beyond it.
+	// Contact with a write quorum extends it, and a coordinator that makes progress keeps a write beyond it.
 	Deadline time.Duration
 	// RetryDeadline is the elapsed time until which a write that has found no quorum, or overload, starts again with the same ID.
 	RetryDeadline time.Duration
@@ -89,7 +89,7 @@ func (r *Router) Commit(write Write, done func(history.Result, error)) (cancel f
 	now := r.getElapsed()
 	r.recordActivity(now)
 	w := &routedWrite{Write: write, router: r, entry: r.coordinators.getEntry(write.Allocation), done: done}
-	w.Deadline = cmp.Or(w.Deadline, now+RefusalTimeout)
+	w.Deadline = coordinator.ExtendDeadline(r.env, w.Allocation.Group, cmp.Or(w.Deadline, now+RefusalTimeout))
 	w.startedAt = w.Submission.InitStartTime(now)
 	w.assignID()
 	w.events.Run(w.confirmContent)
@@ -135,15 +135,33 @@ func (w *routedWrite) confirmContent() {
 				w.failWrite(cause)
 				return
 			}
-			// A quorum has answered, and a rebuild may take long.
-			w.Deadline += w.router.getElapsed() - startedAt
+			// A rebuild may take long. The members that have answered may not all have been reachable at its end.
+			w.Deadline = min(w.Deadline+w.router.getElapsed()-startedAt, coordinator.ExtendDeadline(w.router.env, w.Allocation.Group, w.Deadline))
 			if w.attemptCount > 0 && w.attemptCount < maxTimeoutRestarts && w.Submission.ConfirmedEpoch != 0 {
 				// Each lost ballot costs several rounds, so with slow members the first timeout allows too few attempts.
-				w.Deadline = max(w.Deadline, startedAt+RefusalTimeout)
+				deadline := startedAt + RefusalTimeout
+				if w.quorumFailure != nil || w.firstBypassAt != 0 {
+					// The quorum may be lost, and a confirmation without extents asks no member.
+					deadline = min(deadline, coordinator.ExtendDeadline(w.router.env, w.Allocation.Group, w.Deadline))
+				}
+				w.Deadline = max(w.Deadline, deadline)
 			}
 			w.startAttempt()
 		})
 	})
+}
+
+// watchSlowAttempt runs periodically while an attempt at home lasts.
+func (w *routedWrite) watchSlowAttempt(home wire.Home, now time.Duration) {
+	duration := now - w.attemptStartedAt
+	if hint := w.entry.getHolder(now); duration >= minSlowAttempt && hint != nil && hint.home == home {
+		// Otherwise this process's next write would contend with the home, just when that is slow.
+		w.entry.extendHolder(hint, now)
+	}
+	if duration >= idlePeriod {
+		// Its pings keep the contact current for extendDeadline.
+		coordinator.FindQuorumContact(w.router.env, w.Allocation.Group)
+	}
 }
 
 func (w *routedWrite) startAttempt() {
@@ -204,15 +222,20 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 // extendDeadline follows an attempt at home that took duration. Only the wait for a quorum counts towards the deadline.
 func (w *routedWrite) extendDeadline(home wire.Home, ended wire.Attempt, duration time.Duration) {
 	isContended := errors.Is(ended.Err, wire.ErrContended)
-	// A named holder and a home's repeated loss of ballots each take W replies. One member suffices to preempt a Go client.
-	hasReachedQuorum := isContended && (!ended.Holder.IsZero() || !home.IsZero())
+	isUnconfirmed := errors.Is(ended.Err, wire.ErrUnconfirmed)
+	// A named holder, a home's repeated loss of ballots, and the new ballot that outdates a confirmation each take W replies.
+	// One member suffices to preempt a Go client.
+	hasReachedQuorum := isUnconfirmed || (isContended && (!ended.Holder.IsZero() || !home.IsZero()))
 	switch {
-	case duration > RefusalTimeout && (isContended || errors.Is(ended.Err, wire.ErrUnconfirmed)):
+	case duration > RefusalTimeout && (isContended || isUnconfirmed):
 		// Only progress, or a pause of this process, lets an attempt last this long, and a quorum has just answered.
 		w.Deadline += duration
 	case hasReachedQuorum && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts:
-		// The quorum may have been lost at any time since the start of the attempt.
-		w.Deadline = max(w.Deadline, w.attemptStartedAt+RefusalTimeout)
+		// The quorum may have been lost at any time since the start of the attempt, or since this process's own contact with it.
+		w.Deadline = coordinator.ExtendDeadline(w.router.env, w.Allocation.Group, max(w.Deadline, w.attemptStartedAt+RefusalTimeout))
+	case errors.Is(ended.Err, errBypassed) && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts:
+		// The home reports none of its progress, and has found no lack of a quorum either.
+		w.Deadline = coordinator.ExtendDeadline(w.router.env, w.Allocation.Group, w.Deadline)
 	}
 }
 

@@ -44,13 +44,23 @@ type fakeCluster struct {
 	// dataStatuses has the refusals of the data allocation's members.
 	dataStatuses map[wire.Kind]wire.Status
 	storeDelay   time.Duration
-	committed    []history.ChangeKind
+	// stageDelays adds to the time in which a group's members store a fragment.
+	stageDelays map[cluster.GroupID]time.Duration
+	// isPartitioned makes all pings fail.
+	isPartitioned bool
+	committed     []history.ChangeKind
 }
+
+// bubbleClock has a positive elapsed time, although a synctest bubble begins years before the process.
+type bubbleClock struct{ clock.Clock }
+
+func (bubbleClock) GetElapsed() time.Duration { return time.Since(time.Unix(0, 0)) }
 
 func runFakeCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &fakeCluster{t: t, dataStatuses: map[wire.Kind]wire.Status{}}
 		env, startTask := clock.NewEnvironment(c, c), func(task func(context.Context)) { go task(t.Context()) }
+		env.Clock = bubbleClock{}
 		c.placer = NewPlacer(Config{Environment: env, Stager: staging.NewStager(env), Router: c, StartTask: startTask})
 		test(t, c)
 		c.placer.Stager.ForgetAllBlobs()
@@ -63,6 +73,13 @@ func (*fakeCluster) GetHealth(cluster.NodeID) wire.Health                       
 func (*fakeCluster) GetHedgeDelay() time.Duration                                 { return time.Second }
 func (*fakeCluster) GetProgressTime(cluster.NodeID, time.Duration) time.Duration  { return 0 }
 func (*fakeCluster) GetCoordinator(cluster.AllocationID) *coordinator.Coordinator { return nil }
+
+func (c *fakeCluster) GetContactTime(cluster.NodeID) time.Duration {
+	if c.isPartitioned {
+		return 0
+	}
+	return c.placer.Environment.Clock.GetElapsed()
+}
 
 func (*fakeCluster) GetGroup(id cluster.GroupID) *cluster.Group {
 	group := &cluster.Group{ID: id, Epoch: 1}
@@ -87,7 +104,11 @@ func (c *fakeCluster) Call(node cluster.NodeID, _ wire.TrafficClass, request wir
 	case *wire.CheckStripesReply:
 		reply.Held = bytes.Repeat([]byte{0xff}, int(request.(*wire.CheckStripes).CountItems()+7)/8)
 	}
-	time.AfterFunc(roundTrip, func() { done(nil) })
+	delay := roundTrip
+	if request.GetKind() == wire.KindStage {
+		delay += c.stageDelays[cluster.GroupID(node/cluster.MemberCount)]
+	}
+	time.AfterFunc(delay, func() { done(nil) })
 }
 
 func (c *fakeCluster) Commit(write router.Write, done func(history.Result, error)) (cancel func(error)) {
@@ -172,6 +193,26 @@ func TestBodyFallsBackToTheOwnersGroup(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFallbackSharesTheTimeoutWithoutAQuorum(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.stageDelays, c.isPartitioned = map[cluster.GroupID]time.Duration{dataID.Group: time.Minute, ownerID.Group: time.Minute}, true
+		target, start := Target{Owner: ownerID, Locations: []history.Location{{ID: dataID, Weight: 1}}}, time.Now()
+		staged, _, err := c.placer.Upload(t.Context(), target, transfer.UploadRequest{
+			Stager: c.placer.Stager, Deadline: new(deadline.Deadline), Body: bytes.NewReader(make([]byte, erasure.StripeSize)),
+		})
+		retainedBodies = append(retainedBodies, staged)
+		require.ErrorIs(t, err, wire.ErrUnavailable)
+		require.Less(t, time.Since(start), 5*time.Second)
+	})
+}
+
+func TestFallbackToAReachableGroupHasTheWholeTimeout(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.stageDelays = map[cluster.GroupID]time.Duration{dataID.Group: time.Minute, ownerID.Group: deadline.Timeout - time.Second}
+		require.False(t, c.uploadStripes(1).Blobs[0].IsRemote())
+	})
 }
 
 func TestSpreadCommitTakesOneMoreRoundUnlessItsStoreIsSlow(t *testing.T) {

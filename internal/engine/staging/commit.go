@@ -82,16 +82,18 @@ func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, 
 	case !hasSharedContent:
 		w.events.Run(w.commitOperation)
 	case w.Submission.BaseVersionFixed:
-		w.readAllocation(stateQuery, &w.events, w.handleState)
+		w.readAllocation(coordinator.ReadOptions{Query: stateQuery, Deadline: w.Deadline}, &w.events, w.handleState)
 	default:
-		r.GetCoordinator(w.Allocation).ReadWithBase(stateQuery, startedAt, makeReadHandler(&w.events, w.handleState))
+		r.GetCoordinator(w.Allocation).ReadWithBase(stateQuery, startedAt, w.Deadline, makeReadHandler(&w.events, w.handleState))
 	}
 	return w.cancelWrite
 }
 
 // readAllocation runs handle as one of events. Its result has StatusOK, or says that the file or the upload is absent.
-func (w *confirmedWrite) readAllocation(query history.Query, events *taskqueue.Serial, handle func(*coordinator.ReadResult, error)) {
-	w.router.GetCoordinator(w.Allocation).Read(coordinator.ReadOptions{Query: query}, makeReadHandler(events, handle))
+func (w *confirmedWrite) readAllocation(
+	options coordinator.ReadOptions, events *taskqueue.Serial, handle func(*coordinator.ReadResult, error),
+) {
+	w.router.GetCoordinator(w.Allocation).Read(options, makeReadHandler(events, handle))
 }
 
 func makeReadHandler(events *taskqueue.Serial, handle func(*coordinator.ReadResult, error)) func(*coordinator.ReadResult, error) {

@@ -36,6 +36,8 @@ type confirmation struct {
 	// operation has the caller's conditions, and then those of the lookups.
 	operation history.Operation
 	request   coordinator.ConfirmationRequest
+	// deadline is the elapsed time at which the first request.Timeout ends.
+	deadline time.Duration
 	// lookups have not begun. pendingCount others await their answers.
 	lookups      []lookup
 	pendingCount int
@@ -58,6 +60,7 @@ func (w *confirmedWrite) newConfirmation(submission *coordinator.Submission, tim
 		write: w, submission: submission, operation: w.Submission.Operation, done: done, cancelCheck: func() {},
 		request: coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout},
 	}
+	c.deadline = w.env.Clock.GetElapsed() + timeout
 	c.operation.Conditions = slices.Clone(c.operation.Conditions)
 	c.request.PrefersShared = hasCheapLookups(c.operation.Changes)
 	return c
@@ -136,12 +139,16 @@ func (c *confirmation) advanceLookups() {
 		c.endConfirmation(0, fmt.Errorf("%w: %w", errTooManySources, err))
 		return
 	}
+	env := c.write.env
+	remainingTime := coordinator.ExtendDeadline(env, c.write.Allocation.Group, c.deadline) - env.Clock.GetElapsed()
+	c.request.Timeout = max(remainingTime, coordinator.ContactDelay)
 	c.checkContent()
 }
 
 func (c *confirmation) startLookup(started lookup) {
 	c.pendingCount++
-	c.write.readAllocation(started.query, &c.events, func(result *coordinator.ReadResult, err error) {
+	options := coordinator.ReadOptions{Query: started.query, Deadline: c.deadline}
+	c.write.readAllocation(options, &c.events, func(result *coordinator.ReadResult, err error) {
 		c.pendingCount--
 		if err != nil {
 			c.endConfirmation(0, err)

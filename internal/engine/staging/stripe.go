@@ -103,7 +103,10 @@ func (s *Stripe) advanceWrite() {
 	case s.round == nil, group != nil && group.Epoch > s.round.group.Epoch:
 		s.round = &stripeRound{group: group}
 	default:
-		err = s.checkProgress(s.round)
+		if err = s.checkProgress(s.round); err != nil {
+			// The body may start again in another group, within the same deadline.
+			s.upload.deadline.RecordRead(s.startedAt, s.stager.env.Clock.GetElapsed())
+		}
 	}
 	if err != nil {
 		s.endWrite(err)
@@ -176,6 +179,10 @@ func (s *Stripe) checkProgress(r *stripeRound) error {
 		if now-max(acknowledgedAt, s.stager.env.Transport.GetProgressTime(node, r.lastSentAt)) < deadline.Timeout {
 			progressing.Add(slot)
 		}
+	}
+	if now+minStallTimeout >= s.expiresAt {
+		// Earlier waits of the call do not count against a group whose write quorum is reachable.
+		s.expiresAt = min(coordinator.ExtendDeadline(s.stager.env, r.group.ID, s.expiresAt), s.startedAt+deadline.Timeout)
 	}
 	isRefused := now-s.startedAt >= refusalDelay && r.isQuorumBlockedBy(wire.ErrNotSent)
 	isStalled := now >= s.expiresAt && progressing.Count() < cluster.WriteQuorum

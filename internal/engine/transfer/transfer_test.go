@@ -396,4 +396,6 @@ func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 	})
 }
 
+func (*fakeGroup) GetContactTime(cluster.NodeID) time.Duration { return 0 }
+
 func (*fakeGroup) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }

@@ -154,7 +154,7 @@ func TestUncontendedWriteSendsNoProbe(t *testing.T) {
 }
 
 func readWithBase(t *testing.T, c *nodetest.Cluster, client *nodetest.Client, startedAt time.Duration) (result *coordinator.ReadResult) {
-	client.Coordinator.ReadWithBase(fileQuery, startedAt, func(read *coordinator.ReadResult, err error) {
+	client.Coordinator.ReadWithBase(fileQuery, startedAt, 0, func(read *coordinator.ReadResult, err error) {
 		require.NoError(t, err)
 		result = read
 	})

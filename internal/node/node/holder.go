@@ -11,6 +11,16 @@ import (
 // bypass a home, so the writes of one that hangs do not wait for it. No safety rule depends on it.
 const holdPeriod = 30 * time.Millisecond
 
+// A holder is within a round from its promise to its first Accept, and while its batches are tentative. It is silent then
+// for as long as the slowest member of its quorum takes, and a single promise to a contender would cost it its ballot.
+const (
+	// maxRoundHold bounds the hold within a round, which is roundHoldFactor times the holder's longest recent silence there.
+	maxRoundHold    = 2 * time.Second
+	roundHoldFactor = 4
+	// silenceHalfLife is the rate at which a long silence is forgotten.
+	silenceHalfLife = time.Second
+)
+
 // Homes whose rounds take longer than the hold preempt each other without end. So each
 // takeover within contentionPeriod of the previous one doubles the hold, up to maxHoldDoublings times.
 const (
@@ -18,13 +28,22 @@ const (
 	maxHoldDoublings = 4
 )
 
-// ballotHolder is the home whose ballot a member has promised. It is kept only in memory, and
-// home is guarded by the lock of its cacheEntry. A member without this knowledge delays no contender.
+// ballotHolder is the home whose ballot a member has promised. It is kept only in memory, and the lock
+// of its cacheEntry guards all but the atomic fields. A member without this knowledge delays no contender.
 type ballotHolder struct {
-	home wire.Home
-	// takeoverCount is the number of consecutive takeovers, of which the last was at takenOverAt. The same lock guards both.
+	// displaced is the home that the holder's Prepare has displaced.
+	home, displaced wire.Home
+	// hasSentAccept is false from a promise until its first Accept.
+	hasSentAccept bool
+	// lacksLastBatch means that the member has refused the last Accept, so its tail does not show the round.
+	lacksLastBatch bool
+	// acceptedAt is the arrival of the last Accept of home, under any ballot since it became the holder, or 0.
+	acceptedAt time.Duration
+	// takeoverCount is the number of consecutive takeovers, of which the last was at takenOverAt.
 	takeoverCount int
 	takenOverAt   time.Duration
+	// peakSilence is the longest recent silence of a holder within a round, as of peakAt.
+	peakSilence, peakAt time.Duration
 	// heardAt is an elapsed time.
 	heardAt atomic.Int64
 	// unansweredCount requests of the holder wait for this member's disk, so its silence is not its own.
@@ -32,7 +51,7 @@ type ballotHolder struct {
 }
 
 func (h *ballotHolder) isActive(now time.Duration) bool {
-	return h.unansweredCount.Load() > 0 || now-time.Duration(h.heardAt.Load()) < h.getHoldPeriod(now)
+	return h.unansweredCount.Load() > 0 || h.getSilence(now) < h.getHoldPeriod(now)
 }
 
 // getHoldPeriod ignores the first two takeovers, which an ordinary failover causes too.
@@ -51,16 +70,48 @@ func (h *ballotHolder) recordTakeover(now time.Duration) {
 }
 
 // shouldRefuse reports whether the member names the holder to the sender of request, instead of promising.
-func (h *ballotHolder) shouldRefuse(request *wire.Prepare, now time.Duration) bool {
+// Among homes that are still preparing, the highest in rank gets every promise. Otherwise each could hold four members against the others.
+func (h *ballotHolder) shouldRefuse(request *wire.Prepare, hasTail bool, now time.Duration) bool {
 	isOtherHome := !h.home.IsZero() && h.home != request.Home && h.home != request.Displaced
-	return request.YieldsToHolder && isOtherHome && h.isActive(now)
+	roundHold := h.getRoundHold(request, now)
+	isHeld := h.isActive(now) || (h.isInRound(hasTail) && h.getSilence(now) < roundHold)
+	// A holder that only renews its ballot is no contender. If the members that have its Prepare treated it as one, both homes would lose.
+	isEstablished := h.hasSentAccept || (h.acceptedAt != 0 && now-h.acceptedAt < roundHold)
+	isOutranked := !isEstablished && request.Home.Outranks(h.home) && request.Home != h.displaced
+	return request.YieldsToHolder && isOtherHome && isHeld && !isOutranked
+}
+
+func (h *ballotHolder) isInRound(hasTail bool) bool {
+	return hasTail || h.lacksLastBatch || !h.hasSentAccept
+}
+
+func (h *ballotHolder) getSilence(now time.Duration) time.Duration {
+	return now - time.Duration(h.heardAt.Load())
+}
+
+func (h *ballotHolder) getPeakSilence(now time.Duration) time.Duration {
+	return h.peakSilence >> uint(max(now-h.peakAt, 0)/silenceHalfLife)
+}
+
+// getRoundHold is short only for a contender that may be replacing a hung holder. That excludes
+// the home which the holder has displaced, and a Go client that has not tried to forward.
+func (h *ballotHolder) getRoundHold(request *wire.Prepare, now time.Duration) time.Duration {
+	if request.Displaced.IsZero() && (request.Home.IsZero() || request.Home == h.displaced) {
+		return maxRoundHold
+	}
+	return min(roundHoldFactor*h.getPeakSilence(now), maxRoundHold)
 }
 
 // recordPromise does not extend an active hold. Otherwise two homes that each have five promises could keep them forever.
-func (h *ballotHolder) recordPromise(home wire.Home, now time.Duration) {
+func (h *ballotHolder) recordPromise(request *wire.Prepare, now time.Duration) {
+	home := request.Home
 	if home != h.home && !home.IsZero() && !h.home.IsZero() {
 		h.recordTakeover(now)
 	}
+	if home != h.home {
+		h.acceptedAt = 0
+	}
+	h.hasSentAccept, h.displaced = false, request.Displaced
 	if home != h.home || !h.isActive(now) {
 		h.home = home
 		h.heardAt.Store(int64(now))
@@ -68,8 +119,13 @@ func (h *ballotHolder) recordPromise(home wire.Home, now time.Duration) {
 }
 
 // beginAccept holds the ballot until holdPeriod after endAccept.
-func (h *ballotHolder) beginAccept(home wire.Home) {
-	h.home = home
+func (h *ballotHolder) beginAccept(home wire.Home, hadTail, isStored bool, now time.Duration) {
+	if home != h.home {
+		h.displaced = wire.Home{}
+	} else if silence := h.getSilence(now); h.isInRound(hadTail) && h.unansweredCount.Load() == 0 && silence > h.getPeakSilence(now) {
+		h.peakSilence, h.peakAt = min(silence, maxRoundHold), now
+	}
+	h.home, h.hasSentAccept, h.lacksLastBatch, h.acceptedAt = home, true, !isStored, now
 	h.unansweredCount.Add(1)
 }
 

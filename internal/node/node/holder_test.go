@@ -100,3 +100,139 @@ func TestContenderBesideADownMemberLearnsThatTheHolderHasWon(t *testing.T) {
 	require.Equal(t, []error{wire.ErrContended}, results)
 	require.Equal(t, holder.home, submission.Holder)
 }
+
+func TestHighestHomeWinsSplitPromisesAtOnce(t *testing.T) {
+	c, client := startCluster(t)
+	lower, higher := newTestHome(c, client.Allocation, 1), newTestHome(c, client.Allocation, 2)
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, _ wire.Request) bool {
+		return from == lower.Process && to > 5
+	}
+	lower.Coordinator.Submit(lower.MakePut("file", "content"), func(history.Result, error) {})
+	c.Clock.Advance(time.Millisecond)
+	_, err := higher.submitPut(t, c, wire.Home{})
+	require.NoError(t, err)
+}
+
+func TestGoClientDoesNotPreemptHolderWithinSlowRound(t *testing.T) {
+	const latency = 400 * time.Millisecond
+	// The client's Prepare arrives between the holder's Prepare and Accept, or between its Accept and Commit.
+	for _, delay := range []time.Duration{latency / 2, 3 * latency / 2} {
+		c, client := startCluster(t)
+		holder, goClient := newTestHome(c, client.Allocation, 1), newTestHome(c, client.Allocation, 0)
+		c.ExtraLatency = latency
+		holder.Coordinator.Submit(holder.MakePut("file", "first"), func(history.Result, error) {})
+		c.Clock.Advance(delay)
+		named, err := goClient.submitPut(t, c, wire.Home{})
+		require.ErrorIs(t, err, wire.ErrContended, "delay=%v", delay)
+		require.Equal(t, holder.home, named)
+
+		prepareCount := c.RequestCounts[wire.KindPrepare]
+		holder.Put("other", "second")
+		require.Equal(t, prepareCount, c.RequestCounts[wire.KindPrepare], "the holder has lost its ballot")
+
+		c.Clock.Advance(100 * time.Millisecond)
+		_, err = goClient.submitPut(t, c, wire.Home{})
+		require.NoError(t, err, "an idle holder is not named")
+	}
+}
+
+func TestRoundOfDeadHolderDoesNotBlockTakeover(t *testing.T) {
+	for name, contender := range map[string]struct {
+		id        cluster.GatewayID
+		displaced wire.Home
+		delay     time.Duration
+	}{
+		"home":              {id: 2, delay: 40 * time.Millisecond},
+		"displacing client": {displaced: wire.Home{Gateway: 3}, delay: 40 * time.Millisecond},
+		"late client":       {delay: 2100 * time.Millisecond},
+	} {
+		c, client := startCluster(t)
+		holder := newTestHome(c, client.Allocation, 1)
+		c.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
+			return from == holder.Process && request.GetKind() != wire.KindPrepare
+		}
+		holder.Coordinator.Submit(holder.MakePut("file", "content"), func(history.Result, error) {})
+		c.Clock.Advance(5 * time.Millisecond)
+		holder.Kill()
+		c.Clock.Advance(contender.delay)
+		_, err := newTestHome(c, client.Allocation, contender.id).submitPut(t, c, contender.displaced)
+		require.NoError(t, err, name)
+	}
+}
+
+func TestHomeDoesNotPreemptHolderWhoseRoundsAreUsuallySlow(t *testing.T) {
+	const latency = 300 * time.Millisecond
+	c, client := startCluster(t)
+	holder, contender := newTestHome(c, client.Allocation, 1), newTestHome(c, client.Allocation, 2)
+	c.ExtraLatency = latency
+	holder.Put("file", "first")
+	holder.Coordinator.Submit(holder.MakePut("other", "second"), func(history.Result, error) {})
+	c.Clock.Advance(latency / 2)
+	named, err := contender.submitPut(t, c, wire.Home{})
+	require.ErrorIs(t, err, wire.ErrContended)
+	require.Equal(t, holder.home, named)
+}
+
+func TestDisplacedHomeOfHigherRankDoesNotRetakeItsBallot(t *testing.T) {
+	const latency = 300 * time.Millisecond
+	c, client := startCluster(t)
+	lower, higher := newTestHome(c, client.Allocation, 1), newTestHome(c, client.Allocation, 2)
+	c.ExtraLatency = latency
+	submission := lower.MakePut("file", "content")
+	submission.Displaced = higher.home
+	lower.Coordinator.Submit(submission, func(history.Result, error) {})
+	c.Clock.Advance(latency / 2)
+	named, err := higher.submitPut(t, c, wire.Home{})
+	require.ErrorIs(t, err, wire.ErrContended)
+	require.Equal(t, lower.home, named)
+}
+
+func TestMemberThatIsBehindNamesHolderWithinItsRound(t *testing.T) {
+	const latency, laggingNode = 400 * time.Millisecond, 10
+	c, client := startCluster(t)
+	holder, goClient := newTestHome(c, client.Allocation, 1), newTestHome(c, client.Allocation, 0)
+	isLagging := true
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, _ wire.Request) bool {
+		return from.ID == laggingNode || (to == laggingNode && isLagging)
+	}
+	holder.Put("file", "first")
+	c.Clock.Advance(3 * time.Second)
+	isLagging, c.ExtraLatency = false, latency
+	holder.Coordinator.Submit(holder.MakePut("other", "second"), func(history.Result, error) {})
+	c.Clock.Advance(latency / 2)
+	reply := new(wire.PrepareReply)
+	ballot := cluster.Ballot{Epoch: c.Group.Epoch, Counter: wire.GetClockCounter(c.Clock)}
+	request := &wire.Prepare{Allocation: client.Allocation, Ballot: ballot, YieldsToHolder: true}
+	goClient.Call(laggingNode, wire.ClassForeground, request, reply, func(error) {})
+	c.Clock.Advance(2 * latency)
+	require.Equal(t, wire.StatusHeld, reply.Status)
+}
+
+func TestHigherHomeDoesNotPreemptHolderThatRenewsItsBallot(t *testing.T) {
+	const latency = 300 * time.Millisecond
+	c, client := startCluster(t)
+	lower, higher := newTestHome(c, client.Allocation, 1), newTestHome(c, client.Allocation, 2)
+	c.ExtraLatency = latency
+	lower.Put("file", "content")
+	lower.Coordinator.Recover(func(error) {})
+	c.Clock.Advance(latency / 2)
+	named, err := higher.submitPut(t, c, wire.Home{})
+	require.ErrorIs(t, err, wire.ErrContended)
+	require.Equal(t, lower.home, named)
+}
+
+func TestHomesThatDisplaceEachOtherDoNotDuel(t *testing.T) {
+	const latency = 300 * time.Millisecond
+	c, client := startCluster(t)
+	homes := []*testHome{newTestHome(c, client.Allocation, 1), newTestHome(c, client.Allocation, 2)}
+	c.ExtraLatency = latency
+	var results []error
+	for index, h := range homes {
+		submission := h.MakePut(h.home.String(), "content")
+		submission.Displaced, submission.HasShortBackoff = homes[1-index].home, true
+		h.Coordinator.Submit(submission, func(_ history.Result, err error) { results = append(results, err) })
+		c.Clock.Advance(latency / 2)
+	}
+	c.Clock.Advance(6 * latency)
+	require.ElementsMatch(t, []error{nil, wire.ErrContended}, results)
+}

@@ -67,13 +67,13 @@ func (n *Node) serveBallot(
 
 func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
-		if entry.holder.shouldRefuse(request, now) {
+		if entry.holder.shouldRefuse(request, entry.hasTail(), now) {
 			return entry.replica.RefusePrepare(entry.holder.home), false
 		}
 		reply := entry.replica.Prepare(request)
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if reply.Promised == request.Ballot {
-			entry.holder.recordPromise(request.Home, now)
+			entry.holder.recordPromise(request, now)
 			reply.Log = entry.replica.GetReplyLog(now, request.LogAge)
 		}
 		return reply, false
@@ -84,6 +84,7 @@ func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attemp
 // retries, so the member counts toward its quorum a round trip later.
 func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
+		hadTail := entry.hasTail()
 		reply := entry.replica.Accept(request)
 		reply.Elapsed = now
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
@@ -98,10 +99,14 @@ func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt)
 		}
 		isFromHolder := reply.Promised == request.Ballot
 		if isFromHolder {
-			entry.holder.beginAccept(request.Home)
+			entry.holder.beginAccept(request.Home, hadTail, reply.Status == wire.StatusOK, now)
 		}
 		return reply, isFromHolder
 	})
+}
+
+func (e *cacheEntry) hasTail() bool {
+	return e.replica.GetHead().Version > e.replica.GetCommitted().Version
 }
 
 // hasOperations is false for the empty batch with which a rollback or an admission ends.

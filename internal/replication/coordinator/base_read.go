@@ -13,9 +13,9 @@ import (
 const maxBaseReads = 4
 
 // ReadWithBase is Read that also sets ReadResult.Base, for a write that began at the elapsed time startedAt.
-// A write needs it if it may outlast the members' logs.
-func (c *Coordinator) ReadWithBase(query history.Query, startedAt time.Duration, done func(*ReadResult, error)) {
-	c.readBase(ReadOptions{Query: query, writeStartedAt: &startedAt}, 1, done)
+// A write needs it if it may outlast the members' logs. deadline is ReadOptions.Deadline.
+func (c *Coordinator) ReadWithBase(query history.Query, startedAt, deadline time.Duration, done func(*ReadResult, error)) {
+	c.readBase(ReadOptions{Query: query, Deadline: deadline, writeStartedAt: &startedAt}, 1, done)
 }
 
 func (c *Coordinator) readBase(options ReadOptions, readCount int, done func(*ReadResult, error)) {

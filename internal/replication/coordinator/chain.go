@@ -229,6 +229,9 @@ func (c *Coordinator) extendCertifiable(t *term) {
 			return
 		}
 		t.certifiable, entry.certifiableAt = entry.batch.Version, c.now
+		if len(entry.batch.InlineBlobs) > 0 {
+			c.roundEndedAt = c.now
+		}
 	}
 }
 
@@ -257,7 +260,7 @@ func (c *Coordinator) decideBatches(t *term) {
 	t.evidence.recordDecision(c.now, t.decided.Version)
 	t.recordDecisionTime(c.now - last.createdAt)
 	c.ObserveVersion(t.decided.Version)
-	c.progressAt = max(c.progressAt, last.createdAt)
+	c.progressAt, c.roundEndedAt = max(c.progressAt, last.createdAt), c.now
 	c.contentionLevel = max(0, c.contentionLevel-1)
 	var repeated []*Submission
 	for _, entry := range undecided {

@@ -82,6 +82,8 @@ type Coordinator struct {
 	// progressAt is the last time at which a quorum was known to be reachable. It dates
 	// from requests, not replies, which the network may deliver long after the quorum is lost.
 	progressAt time.Duration
+	// roundEndedAt is when a write quorum last finished a round. The contact with one counts as progress up to that time.
+	roundEndedAt time.Duration
 
 	timer wire.Timer
 	// timerAt is when timer fires. wakeAt is the earliest time that the running advance has asked for.
@@ -285,7 +287,13 @@ func (c *Coordinator) expireSubmissions() {
 	if c.term != nil {
 		c.progressAt = max(c.progressAt, c.term.findProgress(c.env.Transport, c.now))
 	}
-	getExpiry := func(s *Submission) time.Duration { return max(s.submittedAt, c.progressAt) + s.getTimeout() }
+	c.progressAt = max(c.progressAt, min(c.roundEndedAt, FindQuorumContact(c.env, c.allocation.Group)))
+	getExpiry := func(s *Submission) time.Duration {
+		if c.progressAt <= s.submittedAt {
+			return s.submittedAt + s.getTimeout()
+		}
+		return c.progressAt + stallTimeout
+	}
 	earliestExpiry := never
 	c.shortestTimeout = stallTimeout
 	for s := range c.listPending {
@@ -341,6 +349,7 @@ func (c *Coordinator) endTerm() {
 // yieldTerm ends a term that a higher ballot has fenced, and backs off at random.
 // The first loss has no backoff, because the other coordinator has usually finished.
 func (c *Coordinator) yieldTerm() {
+	lost := c.term
 	c.endTerm()
 	if c.contentionLevel > 0 {
 		window := min(max(c.prepareLatency, time.Millisecond)<<c.contentionLevel, maxBackoff)
@@ -353,6 +362,10 @@ func (c *Coordinator) yieldTerm() {
 	c.contentionLevel = min(c.contentionLevel+1, maxContentionLevel)
 	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
 		s.preemptionCount++
+		if lost.isActive() && s.firstTerm <= lost.number {
+			// The displacement has succeeded once. Two homes that kept displacing each other would decide nothing.
+			s.Displaced = wire.Home{}
+		}
 		if s.preemptionCount != s.PreemptionLimit {
 			return false
 		}

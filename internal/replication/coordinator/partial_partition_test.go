@@ -42,6 +42,25 @@ func TestMovableWriteReturnsAtOnceFromACoordinatorThatIsCutOff(t *testing.T) {
 	require.False(t, submission.MayBeApplied())
 }
 
+func TestWriteBeyondItsOriginsDeadlineOutlastsABriefSilence(t *testing.T) {
+	client := newScenario(t).newClient()
+	submission := makePut("x", "X")
+	submission.FailsWithoutQuorum, submission.Timeout = true, time.Second
+	write := client.submit(submission)
+	client.transferring = parseSlots(allMembers)
+	client.advanceClock(2 * time.Second)
+	client.transferring = 0
+	for _, health := range []wire.Health{wire.HealthSilent, wire.HealthUp} {
+		for slot := range parseSlots("6789").All() {
+			client.health[slot] = health
+		}
+		client.advanceClock(time.Second / 2)
+		require.False(t, write.isDone)
+	}
+	client.run(allMembers)
+	write.requireApplied()
+}
+
 func TestSubmissionExpiresAtItsOwnTimeout(t *testing.T) {
 	client := newScenario(t).newClient()
 	long, submission := client.put("x", "X"), makePut("y", "Y")

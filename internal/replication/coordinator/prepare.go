@@ -32,7 +32,7 @@ type preparation struct {
 	truncatedVotes []*vote
 	// withheld members are responsive, and get no Prepare while too many others are not.
 	withheld cluster.SlotSet
-	// held members named holder, or another home, in their last reply.
+	// held members named a home in their last reply. holder has the highest rank of those named.
 	held               cluster.SlotSet
 	holder             wire.Home
 	startedAt, retryAt time.Duration
@@ -47,6 +47,11 @@ type preparation struct {
 }
 
 func (p *preparation) getAnswered() cluster.SlotSet { return p.voting | p.joining }
+
+// mustYield is also true if a quorum would promise, but a contender of higher rank is about to take those promises.
+func (p *preparation) mustYield(self wire.Home) bool {
+	return p.held.Count() > toleratedCount || (p.held != 0 && p.holder.Outranks(self))
+}
 
 // selectVotes includes the truncated members only if the others can never be K. Each waits for the decision of its tail.
 func (p *preparation) selectVotes() (votes []*vote, joiningCount int) {
@@ -88,13 +93,14 @@ func (c *Coordinator) advancePrepare(t *term) {
 	switch {
 	case len(c.queue) == 0:
 		c.endTerm()
-	case hasEnoughReplies && p.held.Count() > toleratedCount:
+	case hasEnoughReplies && p.mustYield(c.options.Home):
 		c.yieldToHolder(p.holder)
 	case hasEnoughReplies && t.fenced != 0:
 		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
 		c.yieldTerm()
 	case p.plan != nil && !c.shouldAwaitVotes(t) && !c.shouldAwaitReports(t):
 		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, c.getPrepareProgress(p)
+		c.roundEndedAt = c.now
 		c.activateTerm(t)
 	case hasEnoughReplies && c.isBlockedByHeldMinority(t):
 		// Only a new ballot asks all members again, and shows whether the holder has taken back those that promised.
@@ -133,7 +139,7 @@ func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
 func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	if getGroupHealth(c.env.Transport, t.group).getUnresponsive().Count() > toleratedCount {
 		c.failQueued(func(s *Submission) error {
-			if s.FailsWithoutQuorum {
+			if s.isMovable(c.now) {
 				return errCutOff
 			}
 			return nil
@@ -144,7 +150,7 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	if t.prepare.quorumAt == never && c.waitUntil(t.prepare.startedAt+refusalDelay) {
 		progressAt := t.findProgress(c.env.Transport, c.now)
 		c.failQueued(func(s *Submission) error {
-			if s.FailsWithoutQuorum && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
+			if s.isMovable(c.now) && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
 				return t.describeStall()
 			}
 			return nil
@@ -259,7 +265,9 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 		}
 	case wire.StatusHeld:
 		p.held.Add(slot)
-		p.holder = reply.Holder
+		if reply.Holder.Outranks(p.holder) {
+			p.holder = reply.Holder
+		}
 		return
 	default:
 		c.observeRefusal(t, slot, reply.Status, reply.Promised)

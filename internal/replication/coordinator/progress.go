@@ -14,6 +14,34 @@ import (
 // maxWorkTime is how long a busy member may need for an operation at the work limit of package history.
 const maxWorkTime = 10 * time.Second
 
+// ContactDelay is the time that a call waits before it asks for its contact with a quorum, which may send pings.
+const ContactDelay = 250 * time.Millisecond
+
+// RefusalTimeout is the time after a call's last contact with a write quorum from which no further step begins.
+const RefusalTimeout = 4400 * time.Millisecond
+
+// FindQuorumContact returns the last time at which a write quorum of the group was known to be reachable, or 0.
+func FindQuorumContact(env *wire.Environment, id cluster.GroupID) time.Duration {
+	group := env.Directory.GetGroup(id)
+	if group == nil {
+		return 0
+	}
+	return findQuorumProgress(cluster.WriteQuorum, 0, func(slot cluster.Slot) time.Duration {
+		return env.Transport.GetContactTime(group.Members[slot].Node)
+	})
+}
+
+// ExtendDeadline returns the later of deadline, and RefusalTimeout after the last contact with a write quorum of the group.
+func ExtendDeadline(env *wire.Environment, id cluster.GroupID, deadline time.Duration) time.Duration {
+	if deadline-env.Clock.GetElapsed() > RefusalTimeout-ContactDelay {
+		return deadline
+	}
+	if contactAt := FindQuorumContact(env, id); contactAt != 0 {
+		return max(deadline, contactAt+RefusalTimeout)
+	}
+	return deadline
+}
+
 // findQuorumProgress returns the latest time since which requiredCount members have each answered or advanced.
 func findQuorumProgress(requiredCount int, answered cluster.SlotSet, getProgressTime func(cluster.Slot) time.Duration) time.Duration {
 	if answered.Count() >= requiredCount {

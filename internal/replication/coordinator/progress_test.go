@@ -95,3 +95,19 @@ func TestPrefixOperationWaitsForResponsiveMembers(t *testing.T) {
 	client.run(allMembers)
 	write.requireApplied()
 }
+
+func TestSixMembersDoNotProlongTheWaitForADecision(t *testing.T) {
+	s := newScenario(t)
+	s.startWrite("012345", "x", "undecided")
+	reader := s.newClient()
+	read := reader.get("x")
+	for _, members := range []string{"01234", "012345"} {
+		reader.advanceClock(stallTimeout / 4)
+		reader.deliver(wire.KindRead, members)
+	}
+	reader.transferring = parseSlots("012345")
+	require.False(t, read.isDone)
+	reader.advanceClock(stallTimeout/2 + 2*maxHedgeInterval)
+	require.ErrorIs(t, read.err, wire.ErrUnavailable)
+	require.ErrorContains(t, read.err, "undecided")
+}

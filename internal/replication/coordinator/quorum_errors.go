@@ -52,6 +52,10 @@ func (e *SlotErrors) MakeQuorumError(group *cluster.Group, action string, requir
 // errNoBallot ends a write that expires between two ballots.
 var errNoBallot = fmt.Errorf("%w: each ballot was preempted, or lost its quorum, before it decided the write", wire.ErrUnavailable)
 
+// errNoContact ends a read that precedes a write.
+var errNoContact = fmt.Errorf("%w: a write needs %d of %d nodes, and fewer have answered within %v",
+	wire.ErrUnavailable, cluster.WriteQuorum, cluster.MemberCount, RefusalTimeout)
+
 func makeStaleMapError(allocation cluster.AllocationID) error {
 	return fmt.Errorf("%w: no controller has supplied the current members of group %d", wire.ErrUnavailable, allocation.Group)
 }

@@ -29,6 +29,8 @@ type ReadOptions struct {
 	// WithCurrentVersion makes Answer.Version include every acknowledged write. Otherwise it includes only those that change the
 	// answer. The read then waits for the undecided writes to other paths too, but not for those that follow its first replies.
 	WithCurrentVersion bool
+	// Deadline is 0 unless a write follows. The read then fails at that elapsed time, as ExtendDeadline moves it.
+	Deadline time.Duration
 	// writeStartedAt is set by ReadWithBase. asksAllMembers also waits briefly for each responsive one.
 	writeStartedAt *time.Duration
 	asksAllMembers bool
@@ -45,7 +47,16 @@ type ReadResult struct {
 
 // Read calls done once, within a few seconds.
 func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
-	c.startRead(options, c.env.Clock.GetElapsed(), 0, done)
+	now := c.env.Clock.GetElapsed()
+	if c.hasDeadlinePassed(&options, now) {
+		done(nil, errNoContact)
+		return
+	}
+	c.startRead(options, now, 0, done)
+}
+
+func (c *Coordinator) hasDeadlinePassed(options *ReadOptions, now time.Duration) bool {
+	return options.Deadline != 0 && now >= ExtendDeadline(c.env, c.allocation.Group, options.Deadline)
 }
 
 func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
@@ -359,11 +370,13 @@ func (r *quorumRead) handleTimer() {
 
 func (r *quorumRead) expireRead(elapsed time.Duration) {
 	isQuorumUnreachable := !r.rule.hasQuorum() && r.errors.getUnreachable().Count() > cluster.MemberCount-cluster.DataCount
+	now := r.startedAt + elapsed
+	isExpired := r.coordinator.hasDeadlinePassed(&r.options, now) || (isQuorumUnreachable && elapsed >= refusalDelay) ||
+		(elapsed >= ContactDelay && now >= max(r.startedAt, r.findProgress())+stallTimeout)
 	switch {
-	case r.phase == phaseFragments, elapsed < refusalDelay, elapsed < stallTimeout && !isQuorumUnreachable:
+	case r.phase == phaseFragments, !isExpired:
 	case r.hasStaleMap():
 		r.failRead(makeStaleMapError(r.coordinator.allocation))
-	case !isQuorumUnreachable && r.startedAt+elapsed < r.findProgress()+stallTimeout:
 	case r.phase == phaseDecision:
 		r.failRead(fmt.Errorf("%w: a write at version %d is undecided, and deciding it needs %d nodes",
 			wire.ErrUnavailable, r.rule.getAwaitedVersion(), cluster.WriteQuorum))
@@ -372,7 +385,15 @@ func (r *quorumRead) expireRead(elapsed time.Duration) {
 	}
 }
 
-// findProgress returns the last progress of the phase.
+// findProgress returns the last progress of the phase. A decision needs a write quorum, so the replies of fewer members are none.
 func (r *quorumRead) findProgress() time.Duration {
-	return findTransferProgress(r.coordinator.env.Transport, r.group, cluster.DataCount, r.rule.replied, r.lastSentAt)
+	if r.hasStaleMap() {
+		return 0
+	}
+	env := r.coordinator.env
+	progressAt := findTransferProgress(env.Transport, r.group, cluster.DataCount, r.rule.replied, r.lastSentAt)
+	if r.phase == phaseDecision {
+		return min(progressAt, FindQuorumContact(env, r.group.ID))
+	}
+	return progressAt
 }

@@ -74,12 +74,14 @@ func TestKnownBugUserCannotRelayAdminBatch(t *testing.T) {
 	t.Skip("known bug: without a gateway, a user's write fails if it needs a member that reaches no peer, and has missed an admin's batch")
 }
 
-func TestKnownBugWriteFailsIfEachRoundTakesSeconds(t *testing.T) {
-	c := nodetest.NewCluster(t, 1)
-	client := c.NewClient(c.CreateAllocation())
-	c.ExtraLatency = 2500 * time.Millisecond
-	require.Error(t, submitPut(t, c, client), "the bug is fixed, so this test must require success")
-	t.Skip("known bug: a write fails with 10 members up if its rounds together exceed the timeout")
+func TestWriteSucceedsIfEachRoundTakesSeconds(t *testing.T) {
+	for _, downNodes := range [][]cluster.NodeID{nil, {1, 2, 3}} {
+		c := nodetest.NewCluster(t, 1)
+		client := c.NewClient(c.CreateAllocation())
+		c.KillNodes(downNodes...)
+		c.ExtraLatency = 2500 * time.Millisecond
+		require.NoError(t, submitPut(t, c, client), "nodes %v are down", downNodes)
+	}
 }
 
 func TestCoordinatorAdoptsNodesThatItsEpochLacked(t *testing.T) {

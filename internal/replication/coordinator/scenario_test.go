@@ -253,6 +253,10 @@ func (c *testClient) GetProgressTime(node cluster.NodeID, _ time.Duration) time.
 	return 0
 }
 
+func (c *testClient) GetContactTime(node cluster.NodeID) time.Duration {
+	return c.GetProgressTime(node, 0)
+}
+
 func (c *testClient) Call(node cluster.NodeID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
 	slot := c.scenario.members[node].membership.Slot
 	c.messages = append(c.messages, &testMessage{

@@ -27,7 +27,7 @@ type Submission struct {
 	PreemptionLimit int
 	// HasShortBackoff keeps the backoff within a few round trips, for a coordinator that the others are expected to yield to.
 	HasShortBackoff bool
-	// Timeout, unless 0, shortens the time that the submission may wait without progress.
+	// Timeout, unless 0, shortens the time that the submission may wait for its first progress.
 	Timeout time.Duration
 	// Displaced is a home to which the submission does not yield.
 	Displaced wire.Home
@@ -121,6 +121,11 @@ func (c *Coordinator) failQueued(getCause func(*Submission) error) {
 		}
 		return cause != nil
 	})
+}
+
+// isMovable is false once progress has kept the write beyond its origin's deadline. No other coordinator would get it, so it waits here.
+func (s *Submission) isMovable(now time.Duration) bool {
+	return s.FailsWithoutQuorum && (s.Timeout <= 0 || now < s.submittedAt+s.Timeout)
 }
 
 func (s *Submission) getTimeout() time.Duration {

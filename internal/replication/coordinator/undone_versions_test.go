@@ -71,7 +71,7 @@ func TestInterruptedRecoveryHidesNoConflict(t *testing.T) {
 
 // fixBaseVersion reads the base version of a put of "x" from slots.
 func (c *testClient) fixBaseVersion(slow *Submission, slots string) {
-	c.ReadWithBase(history.Query{Kind: history.QueryFile, Path: "x"}, slow.startedAt, func(result *ReadResult, err error) {
+	c.ReadWithBase(history.Query{Kind: history.QueryFile, Path: "x"}, slow.startedAt, 0, func(result *ReadResult, err error) {
 		require.NoError(c.scenario.t, err)
 		slow.Operation.BaseVersion, slow.BaseVersionFixed = result.Base.Version, !result.Base.IsUncertain
 	})

@@ -64,6 +64,9 @@ type Transport interface {
 	// Progress is the transfer of a part of its request or reply, or the end of a pause of this process.
 	// Calls that take under 100 ms need not count.
 	GetProgressTime(node cluster.NodeID, sentAt time.Duration) time.Duration
+	// GetContactTime returns the last elapsed time at which the node was known to be reachable, or 0: the start of an answered
+	// call or ping, or any progress. Asking about a node without recent contact prompts a rate-limited ping.
+	GetContactTime(node cluster.NodeID) time.Duration
 	// HasRepairStalled reports whether the node's ClassRepair connection had a long silence in the last seconds.
 	// Unlike GetHealth it outlasts the silence, because repair chooses its next source just after a reply.
 	HasRepairStalled(node cluster.NodeID) bool

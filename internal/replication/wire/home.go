@@ -16,6 +16,11 @@ type Home struct {
 // IsZero reports whether h names no process.
 func (h Home) IsZero() bool { return h == Home{} }
 
+// Outranks is an arbitrary total order that breaks ties between contenders. The zero value is the lowest.
+func (h Home) Outranks(other Home) bool {
+	return h.Node > other.Node || (h.Node == other.Node && h.Gateway > other.Gateway)
+}
+
 func (h Home) String() string {
 	if h.Node != 0 {
 		return fmt.Sprint("node ID ", h.Node)

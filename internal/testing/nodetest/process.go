@@ -41,10 +41,13 @@ type Process struct {
 	backlog []func()
 	// busyUntil is when the process has served the requests that were sent to it.
 	busyUntil time.Duration
+	// contactTimes has the last result of GetContactTime for each node.
+	contactTimes map[cluster.NodeID]time.Duration
 }
 
 func (c *Cluster) newProcess(id cluster.NodeID) *Process {
 	p := &Process{cluster: c, ID: id, Grants: map[wire.Access]bool{wire.AccessRead: true, wire.AccessWrite: true}}
+	p.contactTimes = map[cluster.NodeID]time.Duration{}
 	p.Environment = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(c.random.Uint64), Random: c.random.Uint64}
 	return p
 }
@@ -224,3 +227,12 @@ func (c *call) finish(receive func() error) {
 
 // GetProgressTime returns 0, because a message arrives as a whole.
 func (*Process) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }
+
+// GetContactTime implements wire.Transport, as if a ping had been sent one round trip ago. DropRequest sees it as a wire.Probe.
+func (p *Process) GetContactTime(to cluster.NodeID) time.Duration {
+	c := p.cluster
+	if p.GetHealth(to) == wire.HealthUp && !c.Nodes[to].isPaused && (c.DropRequest == nil || !c.DropRequest(p, to, new(wire.Probe))) {
+		p.contactTimes[to] = max(p.contactTimes[to], p.GetElapsed()-2*networkDelay-c.ExtraLatency)
+	}
+	return p.contactTimes[to]
+}

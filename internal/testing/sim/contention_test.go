@@ -28,6 +28,8 @@ var loadSeedCount = flag.Uint64("load-seeds", 2, "number of runs of each load sc
 type loadScenario struct {
 	gatewayCount, allocationCount int
 	latency, duration             time.Duration
+	// goClientPeriod, unless 0, makes a new Go client the origin of one in that many writes.
+	goClientPeriod int
 	// scheduleFaults runs before the first write.
 	scheduleFaults func(*simulation)
 }
@@ -54,7 +56,12 @@ func (l loadScenario) runLoad(s *simulation) (outcome loadOutcome) {
 	for index := range int(l.duration / writeInterval) {
 		// Low serials are far busier than the rest.
 		model := s.allocations[s.random.IntN(1+s.random.IntN(len(s.allocations)))]
-		c, startedAt := s.gateways[index%len(s.gateways)].process.newRoutedClient(model), s.clock.GetElapsed()
+		origin := s.gateways[index%len(s.gateways)].process
+		if l.goClientPeriod != 0 && (index+1)%l.goClientPeriod == 0 {
+			origin = s.newProcess(fmt.Sprint("client", index))
+			origin.startRouter(wire.Home{})
+		}
+		c, startedAt := origin.newRoutedClient(model), s.clock.GetElapsed()
 		change.Path = fmt.Sprint(index)
 		o := c.newOperation(change)
 		o.submission.Payloads = [][]byte{content}
@@ -120,6 +127,12 @@ func TestHomesWithSlowRoundsDoNotDuel(t *testing.T) {
 	})
 	scenario.latency = 10 * time.Millisecond
 	scenario.requireBounds(t, loadOutcome{slowestWrite: refusalTimeout, ballotCount: 12, homeCount: 3})
+}
+
+func TestGoClientsDoNotPreemptHomeWithSlowRounds(t *testing.T) {
+	scenario := makeDuel(func(s *simulation, _ *process) { s.profile.jitter = 100 * time.Millisecond })
+	scenario.latency, scenario.goClientPeriod = 50*time.Millisecond, 100
+	scenario.requireBounds(t, loadOutcome{slowestWrite: refusalTimeout, ballotCount: 8, homeCount: 3})
 }
 
 // The writes wait until their homes count as hung, because no connection is reset.

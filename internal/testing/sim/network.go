@@ -106,6 +106,15 @@ func (p *process) isSilentToward(target *machine) bool {
 	return p.silentAt != 0 && p.GetElapsed() >= p.silentAt && p.isCutOff(target)
 }
 
+// GetContactTime implements wire.Transport, as if a ping had been sent one round trip ago. It forgets the contact with a failed node.
+func (p *process) GetContactTime(to cluster.NodeID) time.Duration {
+	target, profile := p.sim.machines[to], &p.sim.profile
+	if target.process.isDead || target.process.isPaused || p.isCutOff(target) || p.isConnectionSilent(target) {
+		return 0
+	}
+	return max(p.GetElapsed()-2*(baseLatency+profile.extraLatency+profile.jitter), 0)
+}
+
 // HasRepairStalled implements wire.Transport. It names other nodes in each second, because no choice may affect safety.
 func (p *process) HasRepairStalled(to cluster.NodeID) bool {
 	return p.sim.profile.detectsFailures && (int(to)+int(p.GetElapsed().Seconds()))%4 == 0

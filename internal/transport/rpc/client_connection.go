@@ -265,6 +265,9 @@ func (c *clientConnection) finishCall(h header, payload []byte, version wire.Ver
 	c.recordCallProgress(h.callID, now)
 	delete(c.pending, h.callID)
 	c.health.recordProgress(now)
+	if int64(call.startedAt) > c.peer.answeredCallStart.Load() {
+		c.peer.answeredCallStart.Store(int64(call.startedAt))
+	}
 	if found && h.frameType == frameReply && c.class == wire.ClassForeground {
 		c.health.recordLatency(&c.peer.pool.latency, call, now)
 	}

@@ -52,6 +52,8 @@ type peer struct {
 	failure    atomic.Pointer[peerFailure]
 	nextPingAt atomic.Int64
 	progress   progressLog
+	// answeredCallStart is the latest start of a call or ping that has its reply. Concurrent replies may overwrite each other.
+	answeredCallStart atomic.Int64
 }
 
 // send queues a request. Its error wraps wire.ErrNotSent, and means that call.done will not run.

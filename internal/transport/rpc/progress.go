@@ -68,6 +68,16 @@ func (p *Pool[K]) GetProgressTime(key K, sentAt time.Duration) time.Duration {
 	return p.getPeer(key).getProgressTime(sentAt)
 }
 
+// GetContactTime implements wire.Transport.
+func (p *Pool[K]) GetContactTime(key K) time.Duration {
+	target, now := p.getPeer(key), getElapsed()
+	contactAt := max(time.Duration(target.answeredCallStart.Load()), target.getProgressTime(now))
+	if now-contactAt >= pingInterval {
+		target.probe()
+	}
+	return contactAt
+}
+
 // getProgressTime counts the end of a pause of this process as progress, because the peer's replies are not read yet.
 func (p *peer) getProgressTime(sentAt time.Duration) time.Duration {
 	now, progressAt := getElapsed(), p.progress.getProgressTime(sentAt)

@@ -102,3 +102,11 @@ func readFrameAfterNotices(s *stream) (header, []byte, error) {
 		}
 	}
 }
+
+func TestQuestionAboutContactPromptsAPing(t *testing.T) {
+	f := startFixture(t, serveEcho)
+	for range 2 {
+		askedAt := getElapsed()
+		waitUntil(t, func() bool { return f.pool.GetContactTime("server") >= askedAt })
+	}
+}
