@@ -174,6 +174,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The status was unavailable because of probes that no save depends on](status-trusts-indirect-probes.md)
 - [The status was only degraded with five nodes out](status-trusts-outdated-probes.md)
 - [The status was unavailable while members reached only followers](status-without-leader.md)
+- [Writes failed while stragglers applied large batches](stragglers-apply-large-batches.md)
 - [Removed and superseded processes voted and acknowledged](superseded-processes.md)
 - [A write key could see a batch from before its grant](tail-before-grant.md)
 - [Test clusters found their reserved ports in use](test-port-collision.md)

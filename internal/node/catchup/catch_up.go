@@ -2,12 +2,9 @@ package catchup
 
 import (
 	"errors"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/node/inventory"
 	"github.com/picoleta/ostraka/internal/node/scheduler"
@@ -175,16 +172,22 @@ func (c *catchUp) fetchHistory(after uint64) {
 	r, peer := c.replicator, c.peers[0].Node
 	request := wire.FetchHistory{Allocation: c.allocation, After: after}
 	if c.isUrgent {
-		reply := &wire.FetchHistoryReply{}
-		proceed := r.AddTimeout(host.ForegroundPeerTimeout, func(err error) { c.handlePage(reply, err) })
-		r.Environment.Transport.Call(peer, wire.ClassForeground, &request, reply, func(err error) {
+		reply, proceed := &wire.FetchHistoryReply{}, func(error) {}
+		// The timeout ends when the page arrives. Storing it may take far longer, which no other peer would change.
+		receive := r.AddTimeout(host.ForegroundPeerTimeout, func(err error) {
 			if err != nil {
-				proceed(err)
+				c.handlePage(nil, err)
+			} else {
+				proceed = func(err error) { c.handlePage(reply, err) }
+			}
+		})
+		r.Environment.Transport.Call(peer, wire.ClassForeground, &request, reply, func(err error) {
+			if receive(err); err != nil {
 				return
 			}
 			// A late reply is copied too, or a large batch could never cross a slow network.
 			// That may wait for the disk, so it leaves the reader of the foreground connection.
-			r.Environment.Clock.AfterFunc(0, func() { proceed(c.storePage(peer, reply)) })
+			r.Environment.Clock.AfterFunc(0, func() { c.storePage(peer, reply, proceed) })
 		})
 		return
 	}
@@ -192,41 +195,13 @@ func (c *catchUp) fetchHistory(after uint64) {
 	// The expected cost is charged now, so that the queue starts no more than one burst.
 	expectedCount := min(max(c.version, after+1)-after, loadedPageLength)
 	r.Throttle.RecordCost(scheduler.RoleTarget, time.Duration(expectedCount+1)*scheduler.BatchCopyCost)
-	r.FetchHistoryBatched(peer, request, host.HistoryCall{Done: c.handlePage, Store: func(reply *wire.FetchHistoryReply) error {
+	storePage := func(reply *wire.FetchHistoryReply, done func(error)) {
 		unexpectedCount := max(len(reply.Batches)-int(expectedCount), 0)
 		r.Throttle.RecordCost(scheduler.RoleTarget,
 			time.Duration(unexpectedCount)*scheduler.BatchCopyCost+time.Duration(wire.CountBytes(reply.Batches))*scheduler.ByteCost)
-		return c.storePage(peer, reply)
-	}})
-}
-
-func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) error {
-	err := wire.GetReplyError(reply.Status, nil)
-	if err != nil {
-		return err
+		c.storePage(peer, reply, done)
 	}
-	freesSpace := sync.OnceValue(func() bool { return hasPrune(reply.Batches) })
-	// The lock is released after each batch, because a small one may rename 100,000 files while requests wait.
-	for batches := range slices.Chunk(reply.Batches, 1) {
-		if c.replicator.Store.GetSpaceLevel() == kv.SpaceExhausted && !c.mayUseReserve && !freesSpace() {
-			return wire.ErrNoSpace
-		}
-		err = host.ApplyToReplica(c.replicator.Replicas, c.allocation, nil, func(replica *replica.Replica) error {
-			if replica.GetHeader().Installing {
-				return nil
-			}
-			return replica.CopyCommitted(batches)
-		})
-		if err != nil {
-			if errors.Is(err, wire.ErrNoSpace) {
-				c.replicator.recordLackOfSpace(c.allocation)
-			} else {
-				c.replicator.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
-			}
-			return err
-		}
-	}
-	return nil
+	r.FetchHistoryBatched(peer, request, host.HistoryCall{Store: storePage, Done: c.handlePage})
 }
 
 // handlePage must not read reply if err is set.

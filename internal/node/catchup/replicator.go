@@ -50,6 +50,8 @@ type Replicator struct {
 	mutex                 sync.Mutex
 	catchUpRequests       map[catchUpKey]catchUpRequest
 	stateTransferRequests map[cluster.AllocationID]stateTransferRequest
+	// pendingPages is in order of arrival. The first page of each allocation is being stored.
+	pendingPages map[cluster.AllocationID][]*pendingPage
 	// lastFittingVersions has the committed version of each replica whose catch-up has exceeded the metadata budget.
 	lastFittingVersions map[cluster.AllocationID]uint64
 
@@ -67,6 +69,7 @@ func New(node *host.Host, runRecovery func(allocation cluster.AllocationID, done
 		transfers:             stateTransferSource{open: map[cluster.UniqueID]*openStateTransfer{}},
 		catchUpRequests:       map[catchUpKey]catchUpRequest{},
 		stateTransferRequests: map[cluster.AllocationID]stateTransferRequest{},
+		pendingPages:          map[cluster.AllocationID][]*pendingPage{},
 		lastFittingVersions:   map[cluster.AllocationID]uint64{},
 	}
 	r.Comparisons = scheduler.NewQueue(env, comparisonConcurrency, scheduler.MaxBackoff, r.runComparison)

@@ -42,7 +42,7 @@ type batch struct {
 
 // HistoryCall has two callbacks, because a reply that arrives after the timeout is still stored.
 type HistoryCall struct {
-	Store func(*wire.FetchHistoryReply) error
+	Store func(reply *wire.FetchHistoryReply, done func(error))
 	Done  func(*wire.FetchHistoryReply, error)
 }
 
@@ -134,10 +134,12 @@ func (h *Host) deliverBatch(b *batch, reply *wire.FetchBatchReply, isInTime bool
 		h.Throttle.ObservePeerLoad()
 	}
 	for i := range reply.Histories {
-		page := &reply.Histories[i]
-		if err := b.historyCalls[i].Store(page); isInTime {
-			b.historyCalls[i].Done(page, err)
-		}
+		page, call := &reply.Histories[i], b.historyCalls[i]
+		call.Store(page, func(err error) {
+			if isInTime {
+				call.Done(page, err)
+			}
+		})
 	}
 	if !isInTime {
 		return
