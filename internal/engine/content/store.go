@@ -68,7 +68,7 @@ func (s *Store) AbortContent(body *engine.PreparedBody) { s.Handle.AbortBody(bod
 
 // MakeSource returns the source of a file that was current at version.
 func (s *Store) MakeSource(version uint64) Source {
-	return Source{Cache: s.Cache, Allocation: s.Allocation, Timeout: s.Timeout, Download: func(extent history.Extent) (data []byte, err error) {
+	download := func(extent history.Extent) (data []byte, err error) {
 		mayBePruned := false
 		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
 			data, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent)
@@ -83,7 +83,8 @@ func (s *Store) MakeSource(version uint64) Source {
 			return err
 		})
 		return data, err
-	}}
+	}
+	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: download, Timeout: s.Timeout}
 }
 
 // isVersionPruned is false without a quorum.
