@@ -64,8 +64,8 @@ func (a *Allocation) CopyFrom(
 		return CopyResult{}, sourceAllocation.wrapError("open", source, ErrConditionFailed)
 	}
 	if sharesContent {
-		// An earlier version never changes, so the checks of the source above need no condition.
-		options.Source, options.SourceVersion = Condition{}, 0
+		// An earlier version never changes, so of the checks of the source above, only the lock needs a condition.
+		options.Source, options.SourceVersion = Condition{IfLocked: options.Source.IfLocked}, 0
 		var m mutation
 		m.addCopy(source, target, &options)
 		change := &m.Operation.Changes[0]
@@ -127,6 +127,12 @@ func (a *Allocation) openIf(
 		!file.read.Answer.File.HasIdentity(condition.IfFileID, condition.IfContentVersion) ||
 		(condition.IfETag != "" && (!isValid || etag != file.read.Answer.File.ETag)) {
 		return nil, a.wrapError("open", path, ErrConditionFailed)
+	}
+	// A broken lock never returns, so one that is held after the open was held during it.
+	if condition.IfLocked != nil {
+		if err := condition.IfLocked.lock.CheckHeld(ctx); err != nil {
+			return nil, a.wrapError("open", path, err)
+		}
 	}
 	return file, nil
 }

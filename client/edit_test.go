@@ -20,6 +20,7 @@ func TestEditsAppendsAndLocks(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"edit": testEdit, "appends": testConcurrentAppends, "lock": testLockFencesWrites,
+		"replaced-lock": testWaiterLocksCurrentFile, "copy-lock": testCopyChecksSourceLock, "failed-grant": testFailedGrantIsUndone,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}

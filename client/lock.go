@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"math"
 	"os"
@@ -44,7 +45,8 @@ type Lock struct {
 	lock       *engine.Lock
 }
 
-// Lock locks the file at path. The lock follows the file's ID, so it stays after an Edit, an Append and a Rename, but not after a Put.
+// Lock locks the file that path has when the lock is granted.
+// The lock follows the file's ID, so it stays after an Edit, an Append and a Rename, but not after a Put.
 func (a *Allocation) Lock(ctx context.Context, path string, options LockOptions) (*Lock, error) {
 	lock, err := a.acquireLock(ctx, path, options)
 	if err != nil {
@@ -63,23 +65,28 @@ func (a *Allocation) acquireLock(ctx context.Context, path string, options LockO
 			locked.Last = uint64(r.Offset + r.Length - 1)
 		}
 	}
-	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: true}
-	result, err := a.beginCall().Read(ctx, api.AccessWrite, coordinator.ReadOptions{Query: query})
-	if err != nil {
-		return nil, err
-	}
-	if result.Answer.File == nil {
-		return nil, engine.ConvertStatus(result.Answer.Status)
-	}
-	lock := a.getHandle().NewLock(engine.LockOptions{
-		Allocation: result.GetAllocation(), FileID: result.Answer.File.ID, Path: path,
-		ProcessID: uint32(os.Getpid()), IsByteRange: options.Range != nil,
-	})
 	var maxWait time.Duration
 	if options.Wait {
 		maxWait = math.MaxInt64
 	}
-	return lock, lock.AcquireRange(ctx, locked, maxWait)
+	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: true}
+	for {
+		result, err := a.beginCall().Read(ctx, api.AccessWrite, coordinator.ReadOptions{Query: query})
+		if err != nil {
+			return nil, err
+		}
+		if result.Answer.File == nil {
+			return nil, engine.ConvertStatus(result.Answer.Status)
+		}
+		lock := a.getHandle().NewLock(engine.LockOptions{
+			Allocation: result.GetAllocation(), FileID: result.Answer.File.ID, Path: path, RequiresPath: true,
+			ProcessID: uint32(os.Getpid()), IsByteRange: options.Range != nil,
+		})
+		// The previous holder may have replaced the file.
+		if err := lock.AcquireRange(ctx, locked, maxWait, nil); !errors.Is(err, ErrConditionFailed) {
+			return lock, err
+		}
+	}
 }
 
 // Unlock releases the lock, or returns ErrLockLost. After any other error, the lock expires within 30 s.

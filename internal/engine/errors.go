@@ -32,6 +32,7 @@ var (
 	ErrAllocationNotFound error = &causeError{ErrNotFound, "allocation not found"}
 	ErrVersionPruned      error = &causeError{ErrNotFound, history.StatusVersionPruned.String()}
 	ErrTooManyFiles       error = &causeError{ErrInvalid, history.StatusTooManyFiles.String()}
+	ErrTooManyLocks       error = &causeError{ErrInvalid, fmt.Sprintf("file has reached the limit of %d lock owners", history.MaxFileLocks)}
 	ErrOverloaded         error = &causeError{ErrUnavailable, "unavailable: overloaded"}
 	ErrQuotaExceeded      error = &causeError{ErrNoSpace, "no space: allocation quota exceeded"}
 	ErrSizeMismatch       error = &causeError{ErrInvalid, "body length differs from the declared size"}

@@ -26,6 +26,8 @@ const (
 	// A waiter reads the file's locks at random intervals, whose bound doubles between these.
 	minLockPollInterval = 2 * time.Millisecond
 	maxLockPollInterval = 200 * time.Millisecond
+	// undoTimeout is how long a failed acquisition waits for its release, which continues in the background.
+	undoTimeout = time.Second
 )
 
 // LockOptions identify the owner and the file of a Lock.
@@ -35,6 +37,8 @@ type LockOptions struct {
 	Path        string
 	ProcessID   uint32
 	IsByteRange bool
+	// RequiresPath makes the first acquisition return ErrConditionFailed unless Path still has FileID.
+	RequiresPath bool
 	// Timeout is that of CommitConditional.
 	Timeout time.Duration
 	// OnLost, unless nil, runs once the lock is found to be broken. It must not use the Lock.
@@ -48,12 +52,16 @@ type Lock struct {
 	lease   uint64
 	// firstSequence is that of the request since which the lock has held some range, or 0.
 	firstSequence atomic.Uint64
+	// releasedSequence is the last firstSequence until the members confirm that the lock was held up to its release, and then 0.
+	releasedSequence atomic.Uint64
 
 	// mutex is held during each request, and guards the fields below.
 	mutex    *semaphore.Weighted
 	sequence uint64
 	ranges   []history.LockRange
 	renewal  *time.Timer
+	// isUncertain means that the members may have granted ranges whose request has failed.
+	isUncertain bool
 }
 
 // NewLock performs no I/O.
@@ -64,18 +72,67 @@ func (h *Handle) NewLock(options LockOptions) *Lock {
 	return l
 }
 
+// RestoreLock returns the lock that another process of this machine held under condition. It has no range, and is never renewed.
+func (h *Handle) RestoreLock(condition history.Condition) *Lock {
+	l := h.NewLock(LockOptions{FileID: condition.FileID})
+	l.lease = condition.Lease
+	l.firstSequence.Store(condition.Version)
+	return l
+}
+
 // GetCondition returns the condition that nobody has broken the lock. isHeld is false if the owner believes to hold nothing.
 func (l *Lock) GetCondition() (condition history.Condition, isHeld bool) {
 	sequence := l.firstSequence.Load()
 	return history.Condition{Kind: history.ConditionLease, FileID: l.options.FileID, Lease: l.lease, Version: sequence}, sequence != 0
 }
 
+// FindFence returns the condition for a change that began under the lock. It waits for a release in progress.
+// isNeeded is false once the members have confirmed that nobody broke the lock before its release.
+func (l *Lock) FindFence(ctx context.Context) (condition history.Condition, isNeeded bool) {
+	if condition, isNeeded = l.GetCondition(); isNeeded {
+		return condition, true
+	}
+	if l.releasedSequence.Load() != 0 && l.mutex.Acquire(ctx, 1) == nil {
+		l.mutex.Release(1)
+	}
+	condition.Version = l.releasedSequence.Load()
+	return condition, condition.Version != 0
+}
+
 // AcquireRange adds added to the lock, or converts what it holds there. It returns ErrLocked if another owner still excludes
 // that after maxWait, and ErrLockLost if the lock was broken.
-func (l *Lock) AcquireRange(ctx context.Context, added history.LockRange, maxWait time.Duration) error {
+//
+// onGranted, unless nil, runs under the lock. If it fails, the lock returns to what it held in that range before.
+func (l *Lock) AcquireRange(ctx context.Context, added history.LockRange, maxWait time.Duration, onGranted func() error) error {
+	var previous []history.LockRange
+	err := l.waitForRange(ctx, added, maxWait, func(ranges []history.LockRange) []history.LockRange {
+		previous = ranges
+		return addLockRange(ranges, added)
+	})
+	if err != nil || onGranted == nil {
+		return err
+	}
+	if err = onGranted(); err != nil {
+		undoContext, endUndo := context.WithTimeout(context.Background(), undoTimeout)
+		go func() {
+			defer endUndo()
+			// If this fails too, the next renewal or the expiry completes it.
+			_ = l.changeRanges(l.handle.engine.lifetime, func(ranges []history.LockRange) []history.LockRange {
+				return intersectLockRanges(ranges, undoLockRange(ranges, previous, added))
+			})
+		}()
+		<-undoContext.Done()
+	}
+	return err
+}
+
+// waitForRange commits change, which adds added, once no other owner excludes it.
+func (l *Lock) waitForRange(
+	ctx context.Context, added history.LockRange, maxWait time.Duration, change func([]history.LockRange) []history.LockRange,
+) error {
 	startedAt := time.Now()
 	for {
-		err := l.changeRanges(ctx, func(ranges []history.LockRange) []history.LockRange { return addLockRange(ranges, added) })
+		err := l.changeRanges(ctx, change)
 		if !errors.Is(err, ErrLocked) {
 			return err
 		}
@@ -102,18 +159,26 @@ func (l *Lock) ReleaseRange(ctx context.Context, first, last uint64) error {
 
 // FindConflict returns the most recently renewed lock of another owner that excludes tested, with only that range, or nil.
 func (l *Lock) FindConflict(ctx context.Context, tested history.LockRange) (holder *history.Lock, err error) {
-	query := history.Query{Kind: history.QueryLocks, FirstFileID: l.options.FileID, LastFileID: l.options.FileID}
-	result, err := l.handle.ReadWithRetries(ctx, l.options.Allocation, coordinator.ReadOptions{Query: query}, l.options.Timeout)
+	locks, err := l.handle.readLocks(ctx, &l.options)
 	if err != nil {
 		return nil, err
 	}
 	requested := history.Lock{Lease: l.lease, IsByteRange: l.options.IsByteRange, Ranges: []history.LockRange{tested}}
-	for _, held := range result.Answer.Locks {
+	for _, held := range locks {
 		if excluding, isFound := held.FindConflict(&requested); isFound && (holder == nil || held.RenewalTime > holder.RenewalTime) {
 			held.Ranges, holder = []history.LockRange{excluding}, &held
 		}
 	}
 	return holder, nil
+}
+
+// CheckHeld reads the file's locks, and returns ErrLockLost unless the lock has been held since its acquisition.
+func (l *Lock) CheckHeld(ctx context.Context) error {
+	locks, err := l.handle.readLocks(ctx, &l.options)
+	if condition, isHeld := l.GetCondition(); err == nil && (!isHeld || !condition.IsMetByLocks(locks)) {
+		return ErrLockLost
+	}
+	return err
 }
 
 func (l *Lock) renewLease() {
@@ -133,64 +198,90 @@ func (l *Lock) changeRanges(ctx context.Context, change func([]history.LockRange
 	}
 	defer l.mutex.Release(1)
 	ranges := change(l.ranges)
-	if len(ranges) == 0 && len(l.ranges) == 0 {
+	if len(ranges) == 0 && len(l.ranges) == 0 && !l.isUncertain {
 		return nil
 	}
-	var m Mutation
+	var conditions []history.Condition
 	if condition, isHeld := l.GetCondition(); isHeld {
-		m.AddCondition(condition)
+		conditions = append(conditions, condition)
+	} else if l.options.RequiresPath && len(ranges) > 0 {
+		conditions = append(conditions, history.Condition{Kind: history.ConditionFile, Path: l.options.Path, FileID: l.options.FileID})
 	}
-	if len(ranges) == 0 {
-		l.ranges = nil
+	isFinalRelease := len(ranges) == 0 && len(l.ranges) > 0
+	if isFinalRelease {
+		l.releasedSequence.Store(l.firstSequence.Load())
 		l.firstSequence.Store(0)
 		l.renewal.Stop()
 	}
 	l.sequence++
-	host, _ := os.Hostname() // It only describes the lock.
-	m.AddChange(history.Change{Kind: history.ChangeSetLock, Path: l.options.Path, Lock: &history.Lock{
-		FileID: l.options.FileID, Lease: l.lease, Sequence: l.sequence, IsByteRange: l.options.IsByteRange, Ranges: ranges,
-		Host: host, ProcessID: l.options.ProcessID,
-	}})
-	_, err := l.handle.BeginCall().CommitConditional(ctx, l.options.Allocation, &m, l.options.Timeout)
+	err := l.commitRanges(ctx, conditions, ranges)
+	isUnknown := err != nil && (ctx.Err() != nil || errors.Is(err, ErrOutcomeUnknown))
+	l.isUncertain = isUnknown && len(ranges) > 0
+	// The owner counts only on what it holds whether or not the request was applied.
+	if err == nil || len(ranges) == 0 {
+		l.ranges = ranges
+	} else if !errors.Is(err, ErrLocked) && !errors.Is(err, ErrInvalid) {
+		l.ranges = intersectLockRanges(l.ranges, ranges)
+	}
 	switch {
 	case errors.Is(err, ErrLockLost):
 		if l.options.OnLost != nil {
 			l.options.OnLost()
 		}
+	case err == nil && isFinalRelease:
+		l.releasedSequence.Store(0)
 	case len(ranges) == 0:
 	case err == nil:
-		l.ranges = ranges
 		l.firstSequence.CompareAndSwap(0, l.sequence)
 		l.renewal.Reset(renewalInterval)
-	case slices.Equal(ranges, l.ranges):
+	case l.isUncertain || slices.Equal(ranges, l.ranges):
 		l.renewal.Reset(time.Second)
 	}
-	return TranslateError(err)
+	return err
 }
 
-// removeLockRange returns the parts of ranges outside the bytes from first to last.
-func removeLockRange(ranges []history.LockRange, first, last uint64) (kept []history.LockRange) {
-	for _, held := range ranges {
-		if held.First < first {
-			kept = append(kept, history.LockRange{First: held.First, Last: min(held.Last, first-1), IsExclusive: held.IsExclusive})
+// commitRanges replaces the lock's record. If the file has history.MaxFileLocks owners, it removes an expired one.
+func (l *Lock) commitRanges(ctx context.Context, conditions []history.Condition, ranges []history.LockRange) error {
+	var removals []history.Change
+	for {
+		var m Mutation
+		m.Operation.Conditions, m.Operation.Changes = conditions, removals
+		m.AddChange(l.options.makeChange(l.lease, l.sequence, ranges...))
+		result, err := l.handle.BeginCall().CommitConditional(ctx, l.options.Allocation, &m, l.options.Timeout)
+		if !errors.Is(err, ErrTooLarge) {
+			return TranslateError(err)
 		}
-		if held.Last > last {
-			kept = append(kept, history.LockRange{First: max(held.First, last+1), Last: held.Last, IsExclusive: held.IsExclusive})
+		locks, err := l.handle.readLocks(ctx, &l.options)
+		if err != nil {
+			return err
 		}
+		if removals = nil; len(locks) < history.MaxFileLocks {
+			continue
+		}
+		// Concurrent requests should not select the same owner.
+		locks = slices.DeleteFunc(locks, func(held history.Lock) bool { return !held.IsExpiredAt(result.Time) })
+		if len(locks) == 0 {
+			return ErrTooManyLocks
+		}
+		expired := &locks[rand.N(len(locks))]
+		removals = append(removals, l.options.makeChange(expired.Lease, expired.Sequence))
 	}
-	return kept
 }
 
-// addLockRange returns ranges with added in place of what it overlaps, sorted, and with adjacent ranges of one type joined.
-func addLockRange(ranges []history.LockRange, added history.LockRange) (joined []history.LockRange) {
-	ranges = append(removeLockRange(ranges, added.First, added.Last), added)
-	slices.SortFunc(ranges, func(a, b history.LockRange) int { return cmp.Compare(a.First, b.First) })
-	for _, next := range ranges {
-		if last := len(joined) - 1; last >= 0 && joined[last].Last+1 == next.First && joined[last].IsExclusive == next.IsExclusive {
-			joined[last].Last = next.Last
-		} else {
-			joined = append(joined, next)
-		}
+// makeChange returns the change that gives lease exactly ranges. It has no effect if the record of lease has a higher sequence.
+func (o *LockOptions) makeChange(lease, sequence uint64, ranges ...history.LockRange) history.Change {
+	host, _ := os.Hostname() // It only describes the lock.
+	return history.Change{Kind: history.ChangeSetLock, Path: o.Path, Lock: &history.Lock{
+		FileID: o.FileID, Lease: lease, Sequence: sequence, IsByteRange: o.IsByteRange, Ranges: ranges, Host: host, ProcessID: o.ProcessID,
+	}}
+}
+
+// readLocks returns the records of options.FileID, in the order of their last changes.
+func (h *Handle) readLocks(ctx context.Context, options *LockOptions) ([]history.Lock, error) {
+	query := history.Query{Kind: history.QueryLocks, FirstFileID: options.FileID, LastFileID: options.FileID}
+	result, err := h.ReadWithRetries(ctx, options.Allocation, coordinator.ReadOptions{Query: query}, options.Timeout)
+	if err != nil {
+		return nil, err
 	}
-	return joined
+	return slices.Clone(result.Answer.Locks), nil
 }

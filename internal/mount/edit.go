@@ -45,6 +45,7 @@ type edit struct {
 	// writers has the IDs of the processes whose close saves the edit. A process may change its user before the close.
 	writers map[int]bool
 	appendState
+	editLocks
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated bool
 	// isFenced means that a writer has lost a lock, so the edit is never saved. Only the mutex guards it.
@@ -92,6 +93,7 @@ func (f *fileSystem) beginEdit(n *node, saver process) {
 
 // modifyFile applies a change through h to the edit of n.
 func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, change modification) error {
+	f.bindHandle(h, change.getWriter(h))
 	if err := n.acquireLock(ctx); err != nil {
 		return err
 	}
@@ -136,6 +138,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 	} else {
 		f.scheduleAppends(n, e)
 	}
+	e.bindEdit(h, &change)
 	return err
 }
 

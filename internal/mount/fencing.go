@@ -3,14 +3,23 @@
 package mount
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
+// A change is conditional on the locks of the process that commits it, and on those under which its edit was written.
+// The second are bound at the open and at the write, because the writer may have ended or released them by the time of the save.
+
 // senderKey is the context key of a func() process, which returns the process on whose behalf an operation is committed.
 type senderKey struct{}
+
+// editKey is the context key of the edit that an operation saves.
+type editKey struct{}
 
 func withSender(ctx context.Context, findSender func() process) context.Context {
 	return context.WithValue(ctx, senderKey{}, findSender)
@@ -18,36 +27,122 @@ func withSender(ctx context.Context, findSender func() process) context.Context 
 
 func getSender(ctx context.Context) process { return ctx.Value(senderKey{}).(func() process)() }
 
-// listLeaseConditions returns a condition for each lock in v that the sender holds. A paused holder whose lock
-// was broken then changes nothing, not even another file such as its journal.
-func (f *fileSystem) listLeaseConditions(ctx context.Context, v *volume) (conditions []history.Condition) {
-	var hasLocks, hasFlocks bool
+// withEdit makes the operations of ctx conditional on the locks of e, and of its last writer.
+func withEdit(ctx context.Context, e *edit) context.Context {
+	return context.WithValue(withSender(ctx, func() process { return e.saver }), editKey{}, e)
+}
+
+// handleLocks is the part of a fileHandle that fencing uses. fileSystem.mutex guards it.
+type handleLocks struct {
+	// locks are those that the opener and the writers have held while they used the handle.
+	locks []*ownedLock
+	// locks includes those that boundProcess had when volume.grantCount was boundGrantCount.
+	boundProcess    process
+	boundGrantCount uint64
+}
+
+// editLocks is the part of an edit that fencing uses. fileSystem.mutex guards it.
+type editLocks struct {
+	// fencingLocks are those under which any part of the edit was written.
+	fencingLocks map[*ownedLock]bool
+	// savingLocks are those whose release saves the edit: the exclusive ones that the process of its first write had taken.
+	// It is nil before that write. An edit that began earlier, or in a descendant, may be unrelated and incomplete.
+	savingLocks map[*ownedLock]bool
+}
+
+// findLocks returns the locks in v that fence the result of findProcess.
+func (f *fileSystem) findLocks(v *volume, findProcess func() process) (locks []*ownedLock) {
+	f.removeEndedFormerLocks(v)
+	holders := map[*ownedLock]*lockHolder{}
 	f.runLocked(func() {
-		for key := range v.locks {
-			hasLocks, hasFlocks = true, hasFlocks || !key.isByteRange
+		for _, l := range v.locks {
+			if _, isHeld := l.GetCondition(); isHeld {
+				holders[l] = l.holder
+			}
 		}
 	})
-	if !hasLocks {
+	if len(holders) == 0 {
 		return nil
 	}
-	sender := getSender(ctx)
-	// The command of flock(1) is a child of the holder.
-	var ancestorIDs []int
-	if hasFlocks {
-		ancestorIDs = listAncestorIDs(sender.id)
+	p, lockedFileIDs := findProcess(), map[uint64]bool{}
+	getLineage := sync.OnceValue(func() []relative { return readLineage(p.id) })
+	for l, holder := range holders {
+		if holder.isCaller(p) || (holder.lineage != nil && holder.isAncestorOf(getLineage())) {
+			locks, lockedFileIDs[l.key.fileID] = append(locks, l), true
+		}
 	}
+	// A process with a lock of its own has that file open for its own sake.
+	inodes := openInodes{}
+	for l, holder := range holders {
+		if holder.lineage != nil && !lockedFileIDs[l.key.fileID] && holder.mayHaveOrphan(getLineage(), inodes) {
+			locks = append(locks, l)
+		}
+	}
+	return locks
+}
+
+// bindHandle adds the present locks of user to h, which can write. The caller holds no mutex.
+func (f *fileSystem) bindHandle(h *fileHandle, user process) {
+	v := h.node.volume
+	var grantCount uint64
+	var isBound bool
+	f.runLocked(func() {
+		grantCount = v.grantCount
+		isBound = len(v.locks) == 0 || (h.boundProcess == user && h.boundGrantCount == grantCount)
+	})
+	if isBound {
+		return
+	}
+	locks := f.findLocks(v, func() process { return user })
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, l := range v.locks {
-		isInherited := !l.key.isByteRange && (slices.Contains(ancestorIDs, l.locker.id) || slices.Contains(ancestorIDs, l.handle.opener.id))
-		if condition, isHeld := l.GetCondition(); isHeld && (l.isHeldBy(sender) || isInherited) {
+	h.locks = slices.DeleteFunc(h.locks, func(l *ownedLock) bool { return v.locks[l.key] != l || slices.Contains(locks, l) })
+	h.locks, h.boundProcess, h.boundGrantCount = append(h.locks, locks...), user, grantCount
+}
+
+// getWriter returns the process that makes the change through h. The pages of a mapping count as the opener's.
+func (c *modification) getWriter(h *fileHandle) process { return *cmp.Or(c.writer, &h.opener) }
+
+// bindEdit follows a change of e through h, which bindHandle has preceded. The caller holds the mutex.
+func (e *edit) bindEdit(h *fileHandle, change *modification) {
+	// The truncation by an open is no write. Appends are complete at any time.
+	isFirstWrite := (e.savingLocks == nil && (change.writer != nil || e.size > 0)) || e.isAppend
+	if isFirstWrite && e.savingLocks == nil {
+		e.savingLocks = map[*ownedLock]bool{}
+	}
+	for _, l := range h.locks {
+		if _, isHeld := l.GetCondition(); !isHeld || h.node.volume.locks[l.key] != l {
+			continue
+		}
+		if e.fencingLocks == nil {
+			e.fencingLocks = map[*ownedLock]bool{}
+		}
+		e.fencingLocks[l] = true
+		if isFirstWrite && l.wasExclusive && l.holder.isCaller(change.getWriter(h)) {
+			e.savingLocks[l] = true
+		}
+	}
+}
+
+// listLeaseConditions returns a condition for each lock in v that fences the operation of ctx. A paused holder whose lock
+// was broken then changes nothing, not even another file such as its journal.
+func (f *fileSystem) listLeaseConditions(ctx context.Context, v *volume) (conditions []history.Condition) {
+	locks := map[*ownedLock]bool{}
+	if e, isSave := ctx.Value(editKey{}).(*edit); isSave {
+		f.runLocked(func() { maps.Copy(locks, e.fencingLocks) })
+	}
+	for _, l := range f.findLocks(v, func() process { return getSender(ctx) }) {
+		if condition, isHeld := l.GetCondition(); isHeld && !locks[l] {
+			conditions = append(conditions, condition)
+		}
+	}
+	for l := range locks {
+		if condition, isNeeded := l.FindFence(ctx); isNeeded {
 			conditions = append(conditions, condition)
 		}
 	}
 	return conditions
 }
-
-func (l *ownedLock) isHeldBy(p process) bool { return l.locker == p || l.handle.opener == p }
 
 // fenceEdit follows a failed save at the release of l. A later close must not repeat that save without the lock.
 func (f *fileSystem) fenceEdit(n *node, l *ownedLock) {
@@ -68,7 +163,7 @@ func (f *fileSystem) fenceOwner(v *volume, lost *ownedLock) {
 		f.metrics.lostLockCount.Add(1)
 	}
 	for _, h := range f.fileHandles {
-		if n := h.node; n.volume == v && lost.isHeldBy(h.opener) {
+		if n := h.node; n.volume == v && (lost.holder.isCaller(h.opener) || slices.Contains(h.locks, lost)) {
 			h.isFenced = true
 			if n.edit != nil && h.hasWritten {
 				n.edit.isFenced = true

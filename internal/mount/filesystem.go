@@ -43,6 +43,8 @@ type fileSystem struct {
 	spool     content.SpoolSpace
 	threads   threadTable
 	metrics   metrics
+	// lockRecords lets the next mount of the directory fence the holders of this one's locks.
+	lockRecords lockRecords
 	// isUsedBySamba stops the kernel from caching the names of files. Samba opens a file with O_PATH, and then again through
 	// that descriptor, so the kernel cannot repeat the lookup of an outdated name.
 	isUsedBySamba atomic.Bool
@@ -61,8 +63,12 @@ func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*
 	if err != nil {
 		return nil, fmt.Errorf("cache directory: %w", err)
 	}
+	records, err := loadLockRecords(&config)
+	if err != nil {
+		return nil, fmt.Errorf("cache directory: %w", err)
+	}
 	return &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), config: config, engine: e, lifetime: lifetime,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), config: config, engine: e, lifetime: lifetime, lockRecords: records,
 		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, startedAt: time.Now(),
 		cache:   content.NewCache(cacheMemoryBytes, disk),
 		spool:   content.SpoolSpace{Directory: config.CacheDirectory, MaxMemoryBytes: spoolMemoryBytes},

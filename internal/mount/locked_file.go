@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 
@@ -68,25 +69,65 @@ func (n *node) mayHaveMappedWrites() bool {
 	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isReadable && h.isWritable })
 }
 
+// listLockedNodes returns n, and each other node of the file of l that its holder has open. The caller holds the mutex.
+// A file has several nodes if it was opened before and after another mount's save, and a lock covers all of them.
+func (f *fileSystem) listLockedNodes(n *node, l *ownedLock) []*node {
+	nodes := []*node{n}
+	for _, h := range f.fileHandles {
+		if other := h.node; other.volume == n.volume && other.entry.fileID == l.key.fileID && l.holder.isCaller(h.opener) {
+			if !slices.Contains(nodes, other) {
+				nodes = append(nodes, other)
+			}
+		}
+	}
+	return nodes
+}
+
 // collectMappedWrites precedes a request that may end an exclusive lock, so that its save includes the changed pages of a mapping.
 func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
-	var isNeeded bool
-	if f.runLocked(func() {
-		l := n.volume.locks[makeLockKey(n, in)]
-		isNeeded = l != nil && l.wasExclusive && n.mayHaveMappedWrites()
-	}); isNeeded {
-		f.invalidatePages(n)
+	var nodes []*node
+	f.runLocked(func() {
+		if l := n.volume.locks[makeLockKey(n, in)]; l != nil && l.wasExclusive {
+			nodes = slices.DeleteFunc(f.listLockedNodes(n, l), func(locked *node) bool { return !locked.mayHaveMappedWrites() })
+		}
+	})
+	for _, mapped := range nodes {
+		f.invalidatePages(mapped)
 	}
 }
 
-// refreshLockedFile follows a lock through h. It gives n the current content of its file, unless n has changes to an earlier one.
-func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHandle) error {
-	var previous stamp
-	f.runLocked(func() { previous = n.entry.stamp })
-	current, err := f.readOwnName(ctx, n)
-	if err != nil {
-		return err
+// refreshLockedFile follows the acquisition of l through h. It refreshes each node through which the holder can read the file.
+func (f *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, l *ownedLock) error {
+	var holder *lockHolder
+	var nodes []*node
+	paths, previousStamps := map[*node]string{}, map[*node]stamp{}
+	f.runLocked(func() {
+		holder, nodes = l.holder, f.listLockedNodes(h.node, l)
+		for _, n := range nodes {
+			paths[n], previousStamps[n] = n.getPath(), n.entry.stamp
+		}
+	})
+	entries := map[string]entry{}
+	for _, n := range nodes {
+		current, isRead := entries[paths[n]]
+		if !isRead {
+			var err error
+			if current, err = f.readOwnName(ctx, n); err != nil {
+				return err
+			}
+			entries[paths[n]] = current
+		}
+		isHeld := func(open *fileHandle) bool { return open == h || holder.isCaller(open.opener) }
+		if err := f.refreshLockedNode(ctx, n, previousStamps[n], current, isHeld); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// refreshLockedNode gives n the content current, which was read when n had previous, unless n has changes to an earlier one.
+// isHeld selects the handles of the lock's holder.
+func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous stamp, current entry, isHeld func(*fileHandle) bool) error {
 	f.expireReplacedName(n, &current)
 	// A changed page of a mapping must become an edit of its own version, or it would overwrite a part of the current one.
 	var hasOutdatedPages bool
@@ -97,15 +138,25 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHand
 		return err
 	}
 	var adopted stamp
+	var hasOthersEdit bool
 	f.runLocked(func() {
 		if isOvertaken := n.entry.stamp != previous && current.version < n.entry.version; isOvertaken {
 			current = n.entry
 		}
-		if current.fileID == n.entry.fileID {
-			n.adoptLockedVersion(&current, h)
+		handles := slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool { return !isHeld(h) })
+		for _, h := range handles {
+			if current.fileID == n.entry.fileID {
+				n.adoptLockedVersion(&current, h)
+			}
 		}
-		h.isUnrefreshed = current.fileID != n.entry.fileID && !n.isUnlinked
-		hasOutdatedPages, adopted = n.hasOutdatedPages || h.isUnrefreshed, n.entry.stamp
+		// After a truncation, no earlier content can be read.
+		isTruncated := current.fileID == n.entry.fileID && n.edit != nil && n.edit.size == 0
+		isUnrefreshed := current.stamp != n.entry.stamp && !n.isUnlinked && !isTruncated
+		for _, h := range handles {
+			h.isUnrefreshed = isUnrefreshed
+		}
+		hasOthersEdit = isUnrefreshed && current.fileID == n.entry.fileID && n.isEditReadWithoutSave(handles)
+		hasOutdatedPages, adopted = n.hasOutdatedPages || isUnrefreshed, n.entry.stamp
 	})
 	n.releaseLock()
 	if hasOutdatedPages {
@@ -113,7 +164,18 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHand
 		f.invalidatePages(n)
 		f.runLocked(func() { n.hasOutdatedPages = n.hasOutdatedPages && n.entry.stamp != adopted })
 	}
+	if hasOthersEdit {
+		return fmt.Errorf("%w: another process has unsaved changes to an earlier version of the locked file", engine.ErrConflict)
+	}
 	return nil
+}
+
+// isEditReadWithoutSave reports whether handles can read an edit that only other processes have written. The caller holds the mutex.
+// If that is outdated, the writers' reads would cache its pages again, and no conflict at a save would tell the readers.
+func (n *node) isEditReadWithoutSave(handles []*fileHandle) bool {
+	e := n.edit
+	return e != nil && slices.ContainsFunc(handles, func(h *fileHandle) bool { return h.isReadable }) &&
+		!slices.ContainsFunc(handles, func(h *fileHandle) bool { return e.saver == h.opener || e.writers[h.opener.id] })
 }
 
 // expireReplacedName ends the kernel's caching of the name of n if that is now current, another file.

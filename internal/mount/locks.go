@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -27,6 +29,8 @@ var errNoLock = errors.New("no lock is available")
 type lockKey struct {
 	fileID, owner uint64
 	isByteRange   bool
+	// isFormer marks the lock of an earlier mount of the same directory, whose owner is its lease.
+	isFormer bool
 }
 
 // makeLockKey needs the mutex.
@@ -38,48 +42,78 @@ func makeLockKey(n *node, in *fuse.LkIn) lockKey {
 type ownedLock struct {
 	*engine.Lock
 	key lockKey
-	// handle and locker are those of the last request.
+	// handle and holder are those of the last acquisition. A former lock has no handle.
 	handle *fileHandle
-	locker process
+	holder *lockHolder
 	isLost bool
 	// wasExclusive means that the owner has asked for an exclusive range.
 	wasExclusive bool
 	// useCount is the number of requests in progress.
 	useCount int
+	// isReleased is nil unless a release is in progress. It is closed at the end of the last one that has begun.
+	isReleased chan struct{}
+	// recordPath names the lock's record in the cache directory, once it has one. That has the condition with recordedSequence.
+	recordPath       string
+	recordedSequence uint64
+	// survivors are the processes that held a former lock when this mount started.
+	survivors []process
 }
 
 func convertLockRange(lock *fuse.FileLock) history.LockRange {
 	return history.LockRange{First: lock.Start, Last: lock.End, IsExclusive: lock.Typ == syscall.F_WRLCK}
 }
 
-// useLock calls use with the lock of the request's owner, which is listed in its volume for as long as it holds a range.
-func (f *fileSystem) useLock(n *node, in *fuse.LkIn, use func(*ownedLock) error) error {
-	v, locker := n.volume, f.threads.findProcess(&in.InHeader)
-	var l *ownedLock
-	f.runLocked(func() {
-		key := makeLockKey(n, in)
-		if l = v.locks[key]; l == nil {
-			l = &ownedLock{key: key}
-			l.Lock, v.locks[key] = v.Handle.NewLock(engine.LockOptions{
-				Allocation: v.Allocation, FileID: key.fileID, Path: n.getPath(), ProcessID: uint32(locker.id), IsByteRange: key.isByteRange,
-				Timeout: v.Timeout, OnLost: func() { f.fenceOwner(v, l) },
-			}), l
-		}
-		l.handle, l.locker = f.fileHandles[in.Fh], locker
-		l.wasExclusive = l.wasExclusive || in.Lk.Typ == syscall.F_WRLCK
-		l.useCount++
+// newLock returns a lock that holds nothing. The caller holds the mutex.
+func newLock(n *node, key lockKey, locker process, onLost func()) *engine.Lock {
+	v := n.volume
+	return v.Handle.NewLock(engine.LockOptions{
+		Allocation: v.Allocation, FileID: key.fileID, Path: n.getPath(), ProcessID: uint32(locker.id), IsByteRange: key.isByteRange,
+		Timeout: v.Timeout, OnLost: onLost,
 	})
-	defer f.endLockUse(v, l)
-	return use(l)
+}
+
+// beginLockUse returns the lock of the request's owner, which is listed in its volume for as long as it holds a range.
+//
+// It waits for any release of that lock. An owner is the address of a kernel object, which the next open or process reuses
+// at once, so a release that is still saving files would otherwise remove the new owner's range.
+func (f *fileSystem) beginLockUse(ctx context.Context, n *node, in *fuse.LkIn) (l *ownedLock, _ error) {
+	v, h := n.volume, f.getHandle(in.Fh)
+	holder := makeLockHolder(f.threads.findProcess(&in.InHeader), h.opener, in.LkFlags&fuse.LK_FLOCK != 0)
+	for {
+		var isReleased chan struct{}
+		f.runLocked(func() {
+			key := makeLockKey(n, in)
+			if l = v.locks[key]; l == nil {
+				created := &ownedLock{key: key}
+				created.Lock = newLock(n, key, holder.locker, func() { f.fenceOwner(v, created) })
+				l, v.locks[key] = created, created
+			}
+			if isReleased = l.isReleased; isReleased == nil {
+				holder.inode = n.getInode()
+				l.handle, l.holder = h, holder
+				l.wasExclusive = l.wasExclusive || in.Lk.Typ == syscall.F_WRLCK
+				l.useCount++
+			}
+		})
+		if isReleased == nil {
+			return l, nil
+		}
+		if !wait.ReceiveSignal(ctx, isReleased) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (f *fileSystem) endLockUse(v *volume, l *ownedLock) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	l.useCount--
-	if _, isHeld := l.GetCondition(); !isHeld && l.useCount == 0 {
-		delete(v.locks, l.key)
-	}
+	var recordPath string
+	f.runLocked(func() {
+		l.useCount--
+		if _, isHeld := l.GetCondition(); !isHeld && l.useCount == 0 {
+			delete(v.locks, l.key)
+			recordPath = l.recordPath
+		}
+	})
+	f.removeLockRecord(recordPath)
 }
 
 // GetLk reports no process ID, because the holder may be on another machine.
@@ -88,16 +122,22 @@ func (f *fileSystem) GetLk(interrupted <-chan struct{}, in *fuse.LkIn, out *fuse
 		if out.Lk.Typ = syscall.F_UNLCK; n.volume.isSnapshot() {
 			return nil
 		}
-		return f.useLock(n, in, func(l *ownedLock) error {
-			holder, err := l.FindConflict(ctx, convertLockRange(&in.Lk))
-			if out.Lk = (fuse.FileLock{Typ: syscall.F_UNLCK}); holder != nil && !holder.IsExpiredAt(time.Now().UnixNano()) {
-				held := holder.Ranges[0]
-				if out.Lk = (fuse.FileLock{Start: held.First, End: held.Last, Typ: syscall.F_RDLCK}); held.IsExclusive {
-					out.Lk.Typ = syscall.F_WRLCK
-				}
+		var l *engine.Lock
+		f.runLocked(func() {
+			if key := makeLockKey(n, in); n.volume.locks[key] != nil {
+				l = n.volume.locks[key].Lock
+			} else {
+				l = newLock(n, key, process{}, nil)
 			}
-			return err
 		})
+		holder, err := l.FindConflict(ctx, convertLockRange(&in.Lk))
+		if out.Lk = (fuse.FileLock{Typ: syscall.F_UNLCK}); holder != nil && !holder.IsExpiredAt(time.Now().UnixNano()) {
+			held := holder.Ranges[0]
+			if out.Lk = (fuse.FileLock{Start: held.First, End: held.Last, Typ: syscall.F_RDLCK}); held.IsExclusive {
+				out.Lk.Typ = syscall.F_WRLCK
+			}
+		}
+		return err
 	})
 }
 
@@ -131,25 +171,36 @@ func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait
 		if err := f.publishName(ctx, n); err != nil {
 			return err
 		}
-		err := f.useLock(n, in, func(l *ownedLock) error {
-			// The request may turn an exclusive range into a shared one.
-			if _, isHeld := l.GetCondition(); isHeld && !requested.IsExclusive {
-				if err := f.saveFile(ctx, n, nil, nil); err != nil {
-					return err
-				}
-			}
-			return l.AcquireRange(ctx, requested, maxWait)
-		})
+		err := f.acquireRange(ctx, n, in, maxWait)
 		if errors.Is(err, engine.ErrPermission) || errors.Is(err, engine.ErrInvalid) {
 			return fmt.Errorf("%w: %w", errNoLock, err)
 		}
 		if errors.Is(err, engine.ErrLocked) {
 			return syscall.EAGAIN
 		}
-		if err != nil {
+		return err
+	})
+}
+
+// acquireRange leaves the lock as it was if it fails, also after the members have granted it.
+func (f *fileSystem) acquireRange(ctx context.Context, n *node, in *fuse.LkIn, maxWait time.Duration) error {
+	l, err := f.beginLockUse(ctx, n, in)
+	if err != nil {
+		return err
+	}
+	defer f.endLockUse(n.volume, l)
+	requested := convertLockRange(&in.Lk)
+	// The request may turn an exclusive range into a shared one.
+	if _, isHeld := l.GetCondition(); isHeld && !requested.IsExclusive {
+		if err := f.saveLockedFiles(ctx, n, l, func(*node) {}); err != nil {
 			return err
 		}
-		return f.refreshLockedFile(ctx, n, f.getHandle(in.Fh))
+	}
+	return l.AcquireRange(ctx, requested, maxWait, func() error {
+		if err := f.recordLock(n.volume, l); err != nil {
+			return err
+		}
+		return f.refreshLockedFile(ctx, f.getHandle(in.Fh), l)
 	})
 }
 
@@ -162,36 +213,65 @@ func (f *fileSystem) swapFlockType(in *fuse.LkIn) (previous uint32) {
 	return previous
 }
 
-// releaseLocks saves n, and then removes released from each selected lock on its file.
+// releaseLocks removes released from each selected lock on the file of n, after the saves of its holder.
 // If ctx ends first, it continues, because nothing else would release the lock of a killed process.
 func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history.LockRange, isSelected func(*ownedLock) bool) error {
-	var locks []*ownedLock
+	// It has the end of each lock's previous release, or nil.
+	previousReleases, isReleased := map[*ownedLock]chan struct{}{}, make(chan struct{})
 	f.runLocked(func() {
 		for _, l := range n.volume.locks {
 			// A node that has become a conflict copy has another ID.
-			if (l.key.fileID == n.entry.fileID || l.handle.node == n) && isSelected(l) {
+			if l.handle != nil && (l.key.fileID == n.entry.fileID || l.handle.node == n) && isSelected(l) {
 				l.useCount++
-				locks = append(locks, l)
+				previousReleases[l], l.isReleased = l.isReleased, isReleased
 			}
 		}
 	})
-	if len(locks) == 0 {
+	if len(previousReleases) == 0 {
 		return nil
 	}
-	return runInBackground(ctx, func() error {
-		err := f.waitForLateSaves(f.lifetime, n)
-		for _, l := range locks {
+	return runInBackground(ctx, func() (err error) {
+		defer close(isReleased)
+		for l, previous := range previousReleases {
+			if previous != nil {
+				<-previous
+			}
 			if _, isHeld := l.GetCondition(); isHeld {
-				saveErr := f.saveFile(f.lifetime, n, nil, nil)
-				if saveErr != nil {
-					f.fenceEdit(n, l)
-				}
+				saveErr := f.saveLockedFiles(f.lifetime, n, l, func(unsaved *node) { f.fenceEdit(unsaved, l) })
 				err = cmp.Or(err, l.ReleaseRange(f.lifetime, released.First, released.Last), saveErr)
 			}
+			f.runLocked(func() {
+				if l.isReleased == isReleased {
+					l.isReleased = nil
+				}
+			})
 			f.endLockUse(n.volume, l)
 		}
 		return err
 	})
+}
+
+// saveLockedFiles precedes the end or the downgrade of l, whose next holder must see what this one has written.
+// It saves the other files first, because a journal must not be older than its database. It calls onFailure for each failed save.
+func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock, onFailure func(*node)) error {
+	err := f.waitForLateSaves(ctx, n)
+	var others, locked []*node
+	f.runLocked(func() {
+		for _, h := range f.fileHandles {
+			if e := h.node.edit; e != nil && e.savingLocks[l] && !h.node.isUnlinked && !slices.Contains(others, h.node) {
+				others = append(others, h.node)
+			}
+		}
+		locked = f.listLockedNodes(n, l)
+	})
+	others = slices.DeleteFunc(others, func(other *node) bool { return slices.Contains(locked, other) })
+	for _, saved := range append(others, locked...) {
+		if saveErr := f.saveFile(ctx, saved, nil, nil); saveErr != nil {
+			onFailure(saved)
+			err = cmp.Or(err, saveErr)
+		}
+	}
+	return err
 }
 
 var wholeFile = history.LockRange{Last: engine.LastLockedByte}
@@ -204,11 +284,9 @@ func (f *fileSystem) releaseAllLocks() {
 	defer releases.Wait()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, n := range f.nodes {
-		if n.volume != nil && n.isVolumeRoot() {
-			for _, l := range n.volume.locks {
-				releases.Go(func() { _ = l.ReleaseRange(ctx, wholeFile.First, wholeFile.Last) }) // After a failure it expires.
-			}
+	for _, v := range f.volumes {
+		for _, l := range v.locks {
+			releases.Go(func() { _ = l.ReleaseRange(ctx, wholeFile.First, wholeFile.Last) }) // After a failure it expires.
 		}
 	}
 }

@@ -43,6 +43,7 @@ type fileHandle struct {
 	isFenced bool
 	// hasDirectReads means that reads bypass the kernel's pages and size. It never changes after the open.
 	hasDirectReads bool
+	handleLocks
 }
 
 func (f *fileSystem) getHandle(id uint64) *fileHandle {
@@ -91,6 +92,9 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		}
 		return nil
 	})
+	if err == nil && h.isWritable {
+		f.bindHandle(h, opener)
+	}
 	if err == nil && flags&syscall.O_TRUNC != 0 {
 		if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0), beginsSave: !refused.isRepeatedBy(n)}); err != nil {
 			f.releaseHandle(n, out.Fh)

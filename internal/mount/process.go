@@ -93,16 +93,6 @@ func (t *threadTable) findProcess(header *fuse.InHeader) (found process) {
 	return found
 }
 
-// listAncestorIDs returns the IDs of the parent of a process, of its parent, and so on.
-func listAncestorIDs(processID int) (ancestorIDs []int) {
-	for {
-		if processID, _ = strconv.Atoi(findStatusField(readThreadStatus(uint32(processID)), "PPid")); processID == 0 {
-			return ancestorIDs
-		}
-		ancestorIDs = append(ancestorIDs, processID)
-	}
-}
-
 // hasInterruptingSignal is also true if the thread cannot be inspected.
 func hasInterruptingSignal(threadID uint32, signals uint64) bool {
 	status := readThreadStatus(threadID)

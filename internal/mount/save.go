@@ -107,7 +107,7 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 	if err = e.writeFailure; isFenced {
 		err = engine.ErrLockLost
 	} else if err == nil {
-		err = f.commitEdit(withSender(f.lifetime, func() process { return e.saver }), n)
+		err = f.commitEdit(withEdit(f.lifetime, e), n)
 	}
 	if errors.Is(err, engine.ErrLockLost) {
 		f.runLocked(func() { e.isFenced = true })

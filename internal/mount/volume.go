@@ -42,6 +42,8 @@ type volume struct {
 	// fileSystem.mutex guards the fields below.
 	bases baseTable
 	locks map[lockKey]*ownedLock
+	// grantCount is the number of lock requests that the members have granted.
+	grantCount uint64
 	// lateSaves has each closed handle whose release may save a file, with the time until which that release is expected.
 	lateSaves map[*fileHandle]time.Time
 	// shownIDs maps the ID of a file that has replaced an unpublished one to the ID of that, until its handles are closed.
@@ -65,6 +67,7 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 	if f.config.Snapshot != "" {
 		return f.openSnapshot(ctx, v, f.config.Snapshot)
 	}
+	f.lockRecords.addFormerLocks(v)
 	f.runLocked(func() {
 		v = cmp.Or(f.volumes[allocation.ID], v)
 		f.volumes[allocation.ID] = v

@@ -55,6 +55,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Two multipart uploads of equal content conflicted](equal-uploads-conflict.md)
 - [Nodes erased replicas on the controllers' word](erasure-without-evidence.md)
 - [Nodes stopped without space, inodes or descriptors](exhausted-resources.md)
+- [Expired shared locks kept new readers out](expired-locks-fill-limit.md)
 - [A failed or interrupted download left damage, or reported success](failed-download.md)
 - [On an old state, failed mounts ended every vote of a group](failed-mounts-on-old-state.md)
 - [A fault test that stopped early reported thousands of lost writes](fault-test-without-final-reads.md)
@@ -86,9 +87,11 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A backup that was restored after a recovery stopped a node](later-backup-stops-node.md)
 - [Commands on links, and on names that changed their type](links-and-type-changes.md)
 - [`get` replaced another local file than the named one](local-target-of-get.md)
+- [A lock covered one kernel node, and not what its holder read and wrote](lock-covers-one-node.md)
 - [A long copy or completion outlasted the client's read timeout](long-copy-timeout.md)
 - [One allocation's work blocked a connection for all others](long-work-under-the-lock.md)
 - [`--lost-file-timeout` destroyed versions early](lost-file-timeout.md)
+- [A lost lock did not fence all that held it](lost-lock-fences-too-few.md)
 - [A copy of an object onto itself reverted a save](metadata-copy-reverts-save.md)
 - [The migration of a record misjudged subdirectories](migration-of-records.md)
 - [The gateway served requests as other ones](misread-s3-requests.md)
@@ -179,6 +182,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A write key could see a batch from before its grant](tail-before-grant.md)
 - [Test clusters found their reserved ports in use](test-port-collision.md)
 - [A scan ended early, and a rebuilt member lacked files](truncated-scans.md)
+- [Two owners held one exclusive lock](two-holders-of-one-lock.md)
 - [Two recent disk images rolled back an acknowledged deletion](two-old-disks.md)
 - [A repeated completion and a prefix restore were acknowledged without 7 holders](unconfirmed-repetitions.md)
 - [An undo after an unrecorded transfer was overwritten](undo-after-unrecorded-transfer.md)

@@ -163,7 +163,7 @@ func TestKilledMount(t *testing.T) {
 func TestPausedLockHolderChangesNothing(t *testing.T) {
 	requirePrograms(t, "flock")
 	f := newFixture(t, startCluster(t))
-	paused, running := f.first.startShell(), f.second.startShell()
+	paused, running, lockCrowdedFile := f.first.startShell(), f.second.startShell(), fillLockOwners(t, f)
 	require.Empty(t, running.runCommand("exec 9>>renewed; flock 9"))
 	require.Empty(t, paused.runCommand("printf old >data; exec 9>>lock; flock 9"))
 	require.NoError(t, f.first.command.Process.Signal(syscall.SIGSTOP))
@@ -179,6 +179,7 @@ func TestPausedLockHolderChangesNothing(t *testing.T) {
 	require.Empty(t, paused.runCommand("exec 9>&-"))
 	waitUntil(t, func() bool { return paused.runCommand("rm data") == "" })
 	require.Equal(t, "1\n", paused.runCommand("flock -n renewed true; echo $?"), "an older lock is still held")
+	require.NoError(t, lockCrowdedFile(), "expired locks count towards the limit")
 }
 
 func TestKeys(t *testing.T) {

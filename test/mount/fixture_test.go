@@ -85,8 +85,12 @@ func (f *fixture) startMount(arguments ...string) *mount {
 }
 
 func (f *fixture) startMountAt(directory string, arguments ...string) *mount {
+	return f.startMountWithCache(directory, f.T.TempDir(), arguments...)
+}
+
+func (f *fixture) startMountWithCache(directory, cacheDirectory string, arguments ...string) *mount {
 	t := f.T
-	m := &mount{t: t, directory: directory, cacheDirectory: t.TempDir(), hasExited: make(chan struct{})}
+	m := &mount{t: t, directory: directory, cacheDirectory: cacheDirectory, hasExited: make(chan struct{})}
 	m.logPath = filepath.Join(t.TempDir(), "log")
 	m.command = f.Cluster.NewCommand(append(append([]string{"mount", "--cache-dir", m.cacheDirectory}, arguments...), directory)...)
 	log, err := os.Create(m.logPath)

@@ -20,6 +20,9 @@ import (
 func TestLocks(t *testing.T) {
 	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
 		"LockedCounter": testLockedCounter, "ByteRanges": testByteRanges, "NewLockFile": testNewLockFile, "SQLite": testSQLite,
+		"LockCoversAllNodes": testLockCoversAllNodes, "ReusedOwner": testReusedOwner, "UnlockSavesJournal": testUnlockSavesJournal,
+		"LockBesideOutdatedEdit": testLockBesideOutdatedEdit, "LostLockFencesOrphans": testLostLockFencesOrphans,
+		"LostLockFencesEndedWriter": testLostLockFencesEndedWriter, "RestartKeepsFence": testRestartKeepsFence,
 	})
 }
 

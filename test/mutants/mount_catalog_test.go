@@ -34,5 +34,5 @@ var _ = registerMutants([]mutant{
 	// A lock has one holder, whatever the clocks and the delays.
 	{"broken-lock-keeps-its-lease", leaseExpiryTest, []edit{{locksFile, "&& !isConflicting && !isAbandoned", "&& !isAbandoned"}}},
 	{"delayed-lock-request-applies", delayedLockTest, []edit{{locksFile, "held.Sequence > requested.Sequence", "false"}}},
-	{"delayed-lock-request-revives-lease", delayedLockTest, []edit{{locksFile, " && held.Sequence >= condition.Version", ""}}},
+	{"delayed-lock-request-revives-lease", delayedLockTest, []edit{{locksFile, " && held.Sequence >= n.Version", ""}}},
 })

@@ -127,10 +127,13 @@ func (k keyBuilder) makeLockKey(fileID uint64) []byte {
 	return binary.BigEndian.AppendUint64(k.makeLockPrefix(), fileID)
 }
 
+// IsMetByLocks evaluates a ConditionLease for locks, which are those of its FileID.
+func (n *Condition) IsMetByLocks(locks []Lock) bool {
+	return slices.ContainsFunc(locks, func(held Lock) bool { return held.Lease == n.Lease && held.Sequence >= n.Version })
+}
+
 func (a *applier) hasLease(condition *Condition) bool {
-	return slices.ContainsFunc(decodeLocks(a.getValue(a.keys.makeLockKey(condition.FileID))), func(held Lock) bool {
-		return held.Lease == condition.Lease && held.Sequence >= condition.Version
-	})
+	return condition.IsMetByLocks(decodeLocks(a.getValue(a.keys.makeLockKey(condition.FileID))))
 }
 
 func (a *applier) applySetLock(change *Change) Status {

@@ -1,0 +1,194 @@
+//go:build linux
+
+package mount
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// A job outlives the mount through which it took a lock, and reaches the next mount of that directory by its paths.
+// So each lock has a record in the cache directory, which the next mount turns into a former lock.
+// That is never renewed, but fences its holder as before: the job's changes succeed until another owner takes the lock.
+
+const lockDirectoryName = "locks"
+
+// lockRecord needs no sync, because no holder survives a crash of the machine.
+type lockRecord struct {
+	// ProcessSpace identifies the boot and the PID namespace in which the process IDs are valid.
+	ProcessSpace            string
+	Allocation              cluster.AllocationID
+	FileID, Lease, Sequence uint64
+	IsByteRange             bool
+	Locker, Opener          recordedProcess
+	Lineage                 []relative
+	ControlGroup            string
+	Inode                   uint64
+}
+
+type recordedProcess struct {
+	ID       int
+	Instance uint64
+	UserID   uint32
+}
+
+func makeRecordedProcess(p process) recordedProcess {
+	return recordedProcess{p.id, p.instance, p.userID}
+}
+
+func (r recordedProcess) getProcess() process {
+	return process{id: r.ID, instance: r.Instance, userID: r.UserID}
+}
+
+// lockRecords is the directory of records. It does not change after loadLockRecords.
+type lockRecords struct {
+	directory, processSpace string
+	former                  []formerLock
+}
+
+type formerLock struct {
+	record    lockRecord
+	path      string
+	holder    *lockHolder
+	survivors []process
+}
+
+// loadLockRecords returns the records of the mount point whose holders still run, and deletes the others.
+func loadLockRecords(config *Config) (records lockRecords, _ error) {
+	records.directory = filepath.Join(config.CacheDirectory, lockDirectoryName, fmt.Sprintf("%016x", xxh3.HashString(config.Directory)))
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without these, the instances still tell most processes apart.
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	records.processSpace = string(bootID) + namespace
+	paths, err := os.ReadDir(records.directory)
+	if len(paths) == 0 {
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		return records, err
+	}
+	lineages, inodes := readAllLineages(), openInodes{}
+	for _, name := range paths {
+		former := formerLock{path: filepath.Join(records.directory, name.Name())}
+		content, err := os.ReadFile(former.path)
+		if err != nil {
+			return records, err
+		}
+		// The lock of an incomplete record was never reported as granted.
+		if r := &former.record; json.Unmarshal(content, r) == nil && r.ProcessSpace == records.processSpace {
+			former.holder = &lockHolder{r.Locker.getProcess(), r.Opener.getProcess(), r.Lineage, r.ControlGroup, r.Inode}
+			former.survivors = former.holder.listProcesses(lineages, inodes)
+		}
+		if len(former.survivors) > 0 {
+			records.former = append(records.former, former)
+		} else if err := os.Remove(former.path); err != nil {
+			return records, err
+		}
+	}
+	return records, nil
+}
+
+// readAllLineages returns the lineage of each visible process but this one.
+func readAllLineages() (lineages [][]relative) {
+	names, _ := os.ReadDir("/proc") // Without it, no process can be identified.
+	for _, name := range names {
+		if processID, err := strconv.Atoi(name.Name()); err == nil && processID != os.Getpid() {
+			lineages = append(lineages, readLineage(processID))
+		}
+	}
+	return lineages
+}
+
+// listProcesses returns the running processes that h includes.
+func (h *lockHolder) listProcesses(lineages [][]relative, inodes openInodes) []process {
+	processes := []process{h.locker, h.opener}
+	for _, lineage := range lineages {
+		if h.isAncestorOf(lineage) || h.mayHaveOrphan(lineage, inodes) {
+			processes = append(processes, process{id: lineage[0].ID, instance: findInstance(lineage[0].ID)})
+		}
+	}
+	return slices.DeleteFunc(processes, func(p process) bool { return !p.isRunning() })
+}
+
+// addFormerLocks gives a new volume the former locks of its allocation.
+func (r *lockRecords) addFormerLocks(v *volume) {
+	for _, former := range r.former {
+		if record := &former.record; record.Allocation == v.Allocation {
+			key := lockKey{fileID: record.FileID, owner: record.Lease, isByteRange: record.IsByteRange, isFormer: true}
+			lock := v.Handle.RestoreLock(history.Condition{FileID: record.FileID, Lease: record.Lease, Version: record.Sequence})
+			v.locks[key] = &ownedLock{Lock: lock, key: key, holder: former.holder, recordPath: former.path, survivors: former.survivors}
+		}
+	}
+}
+
+// recordLock follows each grant of l. It ends the former locks of the same file that l replaces for their holder.
+func (f *fileSystem) recordLock(v *volume, l *ownedLock) error {
+	condition, _ := l.GetCondition()
+	var holder *lockHolder
+	var isRecorded bool
+	path := filepath.Join(f.lockRecords.directory, fmt.Sprintf("%016x", condition.Lease))
+	f.runLocked(func() {
+		v.grantCount++
+		holder, isRecorded, l.recordPath = l.holder, l.recordedSequence == condition.Version, path
+	})
+	if isRecorded {
+		return nil
+	}
+	f.removeFormerLocks(v, func(former *ownedLock) bool {
+		isSameLock := former.key.fileID == l.key.fileID && former.key.isByteRange == l.key.isByteRange
+		return isSameLock && (former.holder.isCaller(holder.opener) || former.holder.isAncestorOf(holder.lineage))
+	})
+	content, _ := json.Marshal(lockRecord{ // It has only numbers and strings.
+		f.lockRecords.processSpace, v.Allocation, condition.FileID, condition.Lease, condition.Version, l.key.isByteRange,
+		makeRecordedProcess(holder.locker), makeRecordedProcess(holder.opener), holder.lineage, holder.controlGroup, holder.inode,
+	})
+	err := os.MkdirAll(f.lockRecords.directory, 0o700)
+	if err == nil {
+		err = os.WriteFile(path, content, 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: record the lock in the cache directory: %w", errNoLock, err)
+	}
+	f.runLocked(func() { l.recordedSequence = condition.Version })
+	return nil
+}
+
+// removeLockRecord does nothing if path is empty.
+func (f *fileSystem) removeLockRecord(path string) {
+	if path == "" {
+		return
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.config.Logger.Warn("removal of a lock's record failed", "error", err)
+	}
+}
+
+func (f *fileSystem) removeEndedFormerLocks(v *volume) {
+	f.removeFormerLocks(v, func(former *ownedLock) bool { return !slices.ContainsFunc(former.survivors, process.isRunning) })
+}
+
+// removeFormerLocks calls isEnded without the mutex. The holder and the survivors of a former lock never change.
+func (f *fileSystem) removeFormerLocks(v *volume, isEnded func(*ownedLock) bool) {
+	if len(f.lockRecords.former) == 0 {
+		return
+	}
+	var locks []*ownedLock
+	f.runLocked(func() { locks = slices.Collect(maps.Values(v.locks)) })
+	for _, l := range locks {
+		if l.key.isFormer && isEnded(l) {
+			f.runLocked(func() { delete(v.locks, l.key) })
+			f.removeLockRecord(l.recordPath)
+		}
+	}
+}
