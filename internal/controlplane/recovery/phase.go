@@ -81,8 +81,8 @@ func GetPhase(s *state.State) Phase {
 	switch {
 	case !isVerified(s) || (isCollecting(h) && countHeardNodes(s) < CountRequiredVerifiers(s)):
 		return PhaseUnverified
-	case len(s.Nodes)+countUnlistedNodes(s) == 0:
-		// This includes the restore of a backup from before the first node, which no node verifies.
+	case h.Recovery.IsActive && len(s.Nodes)+countUnlistedNodes(s) == 0:
+		// This is the restore of a backup from before the first node, which no node verifies.
 		return PhaseNew
 	case isCollecting(h):
 		return PhaseCollecting
@@ -90,7 +90,7 @@ func GetPhase(s *state.State) Phase {
 		return PhaseIncomplete
 	case h.IsIncomplete || h.Recovery.IsActive:
 		return PhaseConfirming
-	case precedesFirstGroup(s):
+	case len(s.Nodes) == 0 || precedesFirstGroup(s):
 		return PhaseNew
 	default:
 		return PhaseCurrent
