@@ -103,6 +103,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [working-copy-record](working-copy-record.md) | A working copy contains its record, its intents and a trash | Current |
 | [s3-calls](s3-calls.md) | One S3 call is one write, from its arrival in the kernel | Current |
 | [mount](mount.md) | The mount, with its conflicts, range writes and locks | Current |
+| [mount-exact-names](mount-exact-names.md) | What an exact `stat` would cost on a mount | Current |
 
 ## Tests and reviews
 

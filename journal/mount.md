@@ -13,9 +13,9 @@ The kernel sends `LOOKUP` and then `OPEN`, and nothing says that they belong to 
 |---|---|---|
 | Cache names for 1 s, and read at each `OPEN` | 2 | Right, but doubles the main job |
 | Trust a recent `LOOKUP` by the same thread | 1 | Wrong: a `stat`, a colleague's save and an `open` fit into any such interval |
-| Let the kernel cache no name of a file, so that the `LOOKUP` is part of the open | 1 | Chosen |
+| Let the kernel cache no name of a file, so that the `LOOKUP` is part of the open | 1 | Chosen at first. [Some opens have no lookup](bugs/mount-open-trusts-kernel-cache.md), so each now reads for itself |
 
-A listing does let the kernel cache names, or `ls -l` would cost a read for each file. An `OPEN` of such a node reads for itself. A lookup brings a small file's content, unless the thread has looked up three files without opening one.
+A listing does let the kernel cache names, or [`ls -l` would cost a read for each file](mount-exact-names.md). The read of an `OPEN` brings a small file's content.
 
 A name can be a file, a link with a suffix, or a prefix. Three reads would triple the cost of a miss, which each creation has, so `Query.FallbackSuffix` answers all three.
 

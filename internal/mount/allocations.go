@@ -23,6 +23,7 @@ func (f *fileSystem) lookUpAllocation(ctx context.Context, root *node, name stri
 		return err
 	}
 	f.fillVolumeEntry(v, root, name, out)
+	out.SetEntryTimeout(cacheTimeout)
 	return nil
 }
 
@@ -34,8 +35,7 @@ func (f *fileSystem) fillVolumeEntry(v *volume, parent *node, name string, out *
 	if child == nil || child.volume.Allocation != v.Allocation || child.volume.inodeMask != v.inodeMask {
 		child = f.addNode(v, parent, name, f.makeImplicitDirectory(v.prefix))
 	}
-	f.fillEntry(child, out, true)
-	out.SetEntryTimeout(cacheTimeout)
+	f.fillEntry(child, out, false)
 }
 
 // listAllocations returns the entries of the directory of all allocations.

@@ -79,7 +79,7 @@ func (n *node) getInode() uint64 {
 	if n.volume == nil {
 		return fuse.FUSE_ROOT_ID
 	}
-	return cmp.Or(n.volume.shownIDs[n.entry.fileID].fileID, n.entry.fileID) ^ n.volume.inodeMask
+	return cmp.Or(n.substituteID, n.volume.shownIDs[n.entry.fileID].fileID, n.entry.fileID) ^ n.volume.inodeMask
 }
 
 func (n *node) getSize() int64 {
@@ -120,7 +120,8 @@ func (f *fileSystem) fillAttributes(n *node, out *fuse.Attr) {
 	if n.isUnlinked {
 		out.Nlink = 0
 	}
-	out.SetTimes(&metadata.ModTime, &metadata.ModTime, &n.entry.changeTime)
+	modTime, changeTime := n.applyNameChanges(metadata.ModTime, n.entry.changeTime)
+	out.SetTimes(&modTime, &modTime, &changeTime)
 }
 
 // refreshIfExpired reads n again if its entry is older than cacheTimeout. A file with unsaved changes waits for no quorum.
@@ -173,7 +174,11 @@ func (f *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, ou
 		if len(changes) == 0 {
 			return nil
 		}
-		return f.changeAttributes(ctx, n, &in.InHeader, changes)
+		err := f.changeAttributes(ctx, n, &in.InHeader, changes)
+		if err == nil && changes[posixattr.ModTimeKey] != nil {
+			f.runLocked(func() { delete(n.volume.directoryTimes.changes, n.getInode()) })
+		}
+		return err
 	})
 }
 
@@ -203,7 +208,7 @@ func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse
 
 // commitAttributes stores changes. With isConditional, n then has all attributes of the new version, which spares a save one read.
 func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attributeChanges, isConditional bool) error {
-	return f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
+	build := func(m *engine.Mutation) {
 		if n.entry.isStored() {
 			m.AddCondition(stamp{fileID: n.entry.fileID}.makeCondition(n.getPath()))
 			if isConditional {
@@ -211,9 +216,14 @@ func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attr
 			}
 			m.AddChange(changes.makeChange(n.getPath()))
 		} else {
+			if n.entry.isRemoved {
+				// The change of its attributes must not restore a directory.
+				m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: n.getPath()})
+			}
 			addMarker(m, n, changes.applyTo(nil))
 		}
-	}, func(result *history.Result) {
+	}
+	apply := func(result *history.Result) {
 		if result.ContentVersion != 0 {
 			n.entry.applyContentResult(result)
 		}
@@ -221,7 +231,11 @@ func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attr
 		if n.entry.applyResult(result); isConditional {
 			n.entry.fileVersion = result.Version
 		}
-	})
+	}
+	if n.fileType.IsDir() {
+		return f.commitInDirectories(ctx, []*node{n}, sharedWeight, build, apply)
+	}
+	return f.commitOperation(ctx, n.volume, sharedWeight, build, apply)
 }
 
 // changeAttributesLocally returns false if changes need a commit of their own. The caller holds both locks.
@@ -255,12 +269,6 @@ func (n *node) checkAccess(userID, mask uint32) error {
 		return syscall.EACCES
 	}
 	return nil
-}
-
-func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return fuse.ToStatus(f.nodes[in.NodeId].checkAccess(in.Uid, in.Mask))
 }
 
 func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

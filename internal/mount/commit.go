@@ -116,13 +116,18 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 		return err
 	}
 	var memorySize int
-	err = f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
-		n.addSave(m, prepared, replaced)
-	}, func(result *history.Result) {
+	build := func(m *engine.Mutation) { n.addSave(m, prepared, replaced) }
+	apply := func(result *history.Result) {
 		n.applySave(result, prepared)
 		memorySize = n.entry.content.GetMemorySize()
 		n.releaseSavedContent()
-	})
+	}
+	var isUnpublished bool
+	if f.runLocked(func() { isUnpublished = n.isUnpublished() }); isUnpublished || replaced == replaceAnyFile {
+		err = f.commitNewFile(ctx, n, build, apply)
+	} else {
+		err = f.commitOperation(ctx, n.volume, sharedWeight, build, apply)
+	}
 	if err != nil {
 		return err
 	}

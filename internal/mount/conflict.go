@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path"
@@ -64,17 +65,23 @@ func (f *fileSystem) createConflictCopy(name string, create func(copyName string
 func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 	var name, conflictPath string
 	var stored stamp
+	var parent *node
 	f.runLocked(func() {
-		name, conflictPath, stored = n.name, n.getPath(), n.entry.stamp
+		parent, name, conflictPath, stored = n.parent, n.name, n.getPath(), n.entry.stamp
 		n.detachFromParent()
 		n.entry.stamp = stamp{fileID: makeFileID(rand.Uint64())}
 	})
 	copyName, err := f.createConflictCopy(name, func(copyName string) error {
 		f.runLocked(func() { n.name = copyName })
-		return f.commitDraft(ctx, n, replaceBase)
+		for {
+			if err := f.commitDraft(ctx, n, replaceBase); !errors.Is(err, errHiddenPath) {
+				return err
+			}
+			f.runLocked(func() { n.parent = n.parent.parent })
+		}
 	})
 	if err != nil {
-		f.runLocked(func() { n.name, n.entry.stamp = name, stored })
+		f.runLocked(func() { n.parent, n.name, n.entry.stamp = parent, name, stored })
 		return fmt.Errorf("store the conflict copy: %w", err)
 	}
 	f.runLocked(func() {
@@ -92,7 +99,7 @@ func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, 
 		return "", nil
 	}
 	return f.createConflictCopy(name, func(copyName string) error {
-		return f.commitOperation(ctx, source.volume, sharedWeight, func(m *engine.Mutation) {
+		return f.commitInDirectories(ctx, []*node{parent}, sharedWeight, func(m *engine.Mutation) {
 			copyPath := parent.getPath() + copyName
 			requireAbsentName(m, copyPath)
 			m.AddChange(history.Change{Kind: history.ChangeCopy, Source: source.getPath(), Path: copyPath + source.entry.suffix})

@@ -42,6 +42,10 @@ type entry struct {
 	// version is a version of the allocation at which the entry was current, and readAt a time.
 	version uint64
 	readAt  time.Time
+	// isRemoved means that nothing had the directory's path at version, and hasSuccessor that another directory has it since.
+	isRemoved, hasSuccessor bool
+	// hasContentAtMarkerPath means that a file with content has the path of the directory's marker, and is none.
+	hasContentAtMarkerPath bool
 }
 
 func (e *entry) isPresent() bool { return e.fileID != 0 }
@@ -75,10 +79,12 @@ func makeEntry(path string, file *history.File) entry {
 // makeImplicitDirectory returns the entry of a directory without a marker. Every mount derives the same ID.
 func (f *fileSystem) makeImplicitDirectory(path string) entry {
 	return entry{
-		stamp: stamp{fileID: makeFileID(xxh3.HashString(path))}, fileType: fs.ModeDir, suffix: "/",
+		stamp: stamp{fileID: deriveDirectoryID(path)}, fileType: fs.ModeDir, suffix: "/",
 		contentTime: f.startedAt, changeTime: f.startedAt,
 	}
 }
+
+func deriveDirectoryID(path string) uint64 { return makeFileID(xxh3.HashString(path)) }
 
 // makeNewEntry returns an entry that is not stored yet. It has its ID already, so that its inode number never changes.
 func makeNewEntry(mode fs.FileMode) entry {

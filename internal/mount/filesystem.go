@@ -129,6 +129,9 @@ func (f *fileSystem) Forget(id, lookupCount uint64) {
 		if n.lookupCount -= lookupCount; n.lookupCount == 0 {
 			n.detachFromParent()
 			delete(f.nodes, id)
+			if n.volume != nil && n.volume.inodeOwnerIDs[n.entry.fileID] == id {
+				delete(n.volume.inodeOwnerIDs, n.entry.fileID)
+			}
 		}
 	}
 }

@@ -18,12 +18,13 @@ import (
 // listingPageSize is small enough for a program to use a page's attributes within cacheTimeout.
 const listingPageSize = 2000
 
-// listing is an open directory. It keeps one page, so its memory does not depend on the directory's size.
+// listing is an open directory. It keeps the attributes of one page.
 type listing struct {
 	mutex sync.Mutex
-	// page starts at pageOffset. The first one has the dot entries and this mount's unpublished files.
-	page       []listedName
-	pageOffset uint64
+	// page follows earlierNames. The first one has the dot entries and this mount's unpublished files.
+	page []listedName
+	// earlierNames keeps each offset at its name for seekdir, whatever is deleted meanwhile.
+	earlierNames []fuse.DirEntry
 	// startAfter is the last stored path that was read, without the directory's.
 	startAfter string
 	isComplete bool
@@ -38,12 +39,23 @@ type listedName struct {
 	entry entry
 }
 
-func (f *fileSystem) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.lastID++
-	out.Fh, f.listingHandles[f.lastID] = f.lastID, new(listing)
-	return fuse.OK
+func (l *listedName) makeDirEntry(offset uint64) fuse.DirEntry {
+	return fuse.DirEntry{Name: l.name, Ino: l.inode, Mode: getUnixType(l.entry.fileType), Off: offset + 1}
+}
+
+func (l *listing) getPageOffset() uint64 { return uint64(len(l.earlierNames)) }
+
+func (f *fileSystem) OpenDir(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, directory *node) error {
+		if err := f.enterDirectory(ctx, directory); err != nil {
+			return err
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.lastID++
+		out.Fh, f.listingHandles[f.lastID] = f.lastID, new(listing)
+		return nil
+	})
 }
 
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
@@ -59,10 +71,14 @@ func (f *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, o
 		f.runLocked(func() { l = f.listingHandles[in.Fh] })
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if in.Offset == 0 || in.Offset < l.pageOffset || l.localNames == nil {
+		if in.Offset == 0 || l.localNames == nil {
 			f.runLocked(func() { l.rewind(directory) })
 		}
-		for in.Offset >= l.pageOffset+uint64(len(l.page)) {
+		if in.Offset < l.getPageOffset() {
+			fillEarlierNames(l.earlierNames[in.Offset:], out)
+			return nil
+		}
+		for in.Offset >= l.getPageOffset()+uint64(len(l.page)) {
 			if l.isComplete {
 				return nil
 			}
@@ -70,13 +86,13 @@ func (f *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, o
 				return err
 			}
 		}
-		f.runLocked(func() { f.fillListing(directory, l.page[in.Offset-l.pageOffset:], in.Offset, out) })
+		f.runLocked(func() { f.fillListing(directory, l.page[in.Offset-l.getPageOffset():], in.Offset, out) })
 		return nil
 	})
 }
 
 func (l *listing) rewind(directory *node) {
-	l.page, l.pageOffset, l.startAfter, l.isComplete, l.localNames = nil, 0, "", false, map[string]bool{}
+	l.page, l.earlierNames, l.startAfter, l.isComplete, l.localNames = nil, nil, "", false, map[string]bool{}
 	addName := func(name string, n *node) {
 		l.page, l.localNames[name] = append(l.page, listedName{name, n.getInode(), entry{fileType: n.fileType}}), true
 	}
@@ -101,7 +117,10 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 	}
 	if err == nil {
 		l.isComplete = l.isComplete || directory.volume == nil
-		l.page, l.pageOffset = page, l.pageOffset+uint64(len(l.page))
+		for i := range l.page {
+			l.earlierNames = append(l.earlierNames, l.page[i].makeDirEntry(l.getPageOffset()))
+		}
+		l.page = page
 	}
 	return err
 }
@@ -112,11 +131,14 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 	if err := v.pathLock.Acquire(ctx, sharedWeight); err != nil {
 		return nil, err
 	}
-	defer v.pathLock.Release(sharedWeight)
 	query := history.Query{Kind: history.QueryList, Delimiter: "/", WithMarkers: true, Limit: listingPageSize}
 	f.runLocked(func() { query.Path = directory.getPath() })
 	query.StartAfter = query.Path + l.startAfter
 	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
+	v.pathLock.Release(sharedWeight)
+	if err == nil {
+		err = f.confirmDirectory(ctx, directory, result.Answer.Version)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +151,7 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 		found := f.convertEntry(stored)
 		found.version, found.readAt, l.startAfter = result.Answer.Version, startedAt, stored.Path[len(query.Path):]
 		name := strings.TrimSuffix(l.startAfter, found.suffix)
-		if !isListed[name] && !l.localNames[name] && checkName(query.Path, name) == nil && !strings.Contains(name, "\x00") {
+		if !isListed[name] && !l.localNames[name] && checkName(query.Path, name, 0) == nil && !strings.Contains(name, "\x00") {
 			page, isListed[name] = append(page, listedName{name, found.fileID ^ v.inodeMask, found}), true
 		}
 	}
@@ -137,17 +159,37 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 	return page, nil
 }
 
+func fillEarlierNames(names []fuse.DirEntry, out *fuse.DirEntryList) {
+	for _, name := range names {
+		if out.AddDirLookupEntry(name) == nil {
+			return
+		}
+	}
+}
+
+// needsLookup reports whether found is a directory whose identity or inode number takes further reads. The caller holds the mutex.
+func (f *fileSystem) needsLookup(parent *node, name string, found *entry) bool {
+	if known := parent.children[name]; known != nil && known.fileType.IsDir() && found.fileType.IsDir() {
+		return !known.isSameDirectory(found)
+	}
+	return f.findInodeOwner(parent, name, found) != nil
+}
+
 // fillListing adds names from offset on, with the attributes of those that are recent enough. The caller holds the mutex.
 func (f *fileSystem) fillListing(directory *node, names []listedName, offset uint64, out *fuse.DirEntryList) {
 	for i := range names {
 		name, found := names[i].name, &names[i].entry
-		offset++
-		entryOut := out.AddDirLookupEntry(fuse.DirEntry{Name: name, Ino: names[i].inode, Mode: getUnixType(found.fileType), Off: offset})
+		listed, known := names[i].makeDirEntry(offset+uint64(i)), directory.children[name]
+		if known != nil && known.substituteID != 0 {
+			listed.Ino = known.getInode()
+		}
+		entryOut := out.AddDirLookupEntry(listed)
 		if entryOut == nil {
 			return
 		}
 		*entryOut = fuse.EntryOut{}
-		if found.getRemainingTimeout() == 0 || found.version < directory.removalVersion || !f.mergeEntry(directory.children[name], found, nil) {
+		isOutdated := found.getRemainingTimeout() == 0 || found.version < directory.removalVersion
+		if isOutdated || f.needsLookup(directory, name, found) || !f.mergeEntry(known, found, nil) {
 			continue
 		}
 		child := directory.children[name]

@@ -5,6 +5,7 @@ package mount
 import (
 	"context"
 	"io/fs"
+	"math/rand/v2"
 	"strings"
 	"syscall"
 	"time"
@@ -34,20 +35,34 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return nil
 		}
 		defer recordDuration(&f.metrics.lookupLatency, time.Now())
-		var child *node
-		err := f.refreshName(ctx, parent, name, false, func(current *node, found *entry) {
-			if child = current; child == nil && found.isPresent() {
-				child = f.addNode(parent.volume, parent, name, *found)
-			}
-			if child != nil {
-				f.fillEntry(child, out, child.fileType.IsDir())
-			}
-		})
+		child, err := f.resolveName(ctx, parent, name, func(child *node) { f.fillEntry(child, out, child.fileType.IsDir()) })
 		if err == nil && child == nil {
 			return f.lookUpSnapshotDirectory(parent, name, out)
 		}
 		return err
 	})
+}
+
+// resolveName reads a name of parent, and returns its node, which it creates if necessary, or nil. It calls use with the mutex held.
+func (f *fileSystem) resolveName(ctx context.Context, parent *node, name string, use func(*node)) (child *node, err error) {
+	var isInodeTaken bool
+	check := func(found *entry) (err error) {
+		if err = f.confirmParent(ctx, parent, found); err == nil {
+			isInodeTaken, err = f.isInodeTaken(ctx, parent, name, found)
+		}
+		return err
+	}
+	err = f.refreshName(ctx, parent, name, false, check, func(current *node, found *entry) {
+		if child = current; child == nil && found.isPresent() {
+			if child = f.addNode(parent.volume, parent, name, *found); isInodeTaken {
+				child.substituteID = makeFileID(rand.Uint64())
+			}
+		}
+		if child != nil {
+			use(child)
+		}
+	})
+	return child, err
 }
 
 // lookUpLocally answers for an unpublished file that has content.
@@ -66,6 +81,9 @@ func (f *fileSystem) lookUpLocally(parent *node, name string, out *fuse.EntryOut
 func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 	n.lookupCount++
 	out.NodeId = n.id
+	if n.fileType.IsDir() && !n.isVolumeRoot() && n.volume != nil && n.substituteID == 0 {
+		n.volume.inodeOwnerIDs[n.entry.fileID] = n.id
+	}
 	f.fillAttributes(n, &out.Attr)
 	out.SetAttrTimeout(n.entry.getRemainingTimeout())
 	// The kernel follows a cached link without any request that could validate it.
@@ -78,9 +96,9 @@ func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 	}
 }
 
-// checkName reports whether name, with the longest suffix, fits the limits in the directory parentPath.
-func checkName(parentPath, name string) error {
-	if len(name) > maxNameLength || len(parentPath)+len(name)+len(posixattr.LinkSuffix) > history.MaxPathLength {
+// checkName reports whether name fits the limits in the directory parentPath, with suffixLength further bytes in its stored path.
+func checkName(parentPath, name string, suffixLength int) error {
+	if len(name) > maxNameLength || len(parentPath)+len(name)+suffixLength > history.MaxPathLength {
 		return syscall.ENAMETOOLONG
 	}
 	return nil
@@ -102,7 +120,7 @@ func (f *fileSystem) readName(ctx context.Context, parent *node, name string, wi
 		child := parent.children[name]
 		parentPath, hasMarker = parent.getPath(), child != nil && child.fileType.IsDir() && child.entry.isStored()
 	})
-	if err := checkName(parentPath, name); err != nil {
+	if err := checkName(parentPath, name, 0); err != nil {
 		return entry{}, err
 	}
 	// Unlike a search for any file in the directory, a read of its marker waits for no write to those files.
@@ -151,17 +169,28 @@ func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withD
 
 func (f *fileSystem) convertEntry(listed *history.Entry) entry {
 	if listed.IsPrefix || (strings.HasSuffix(listed.Path, "/") && listed.File.Size > 0) {
-		return f.makeImplicitDirectory(listed.Path)
+		implicit := f.makeImplicitDirectory(listed.Path)
+		implicit.hasContentAtMarkerPath = !listed.IsPrefix
+		return implicit
 	}
 	return makeEntry(listed.Path, &listed.File)
 }
 
-// refreshName reads a name, and updates or detaches its node. It then calls use with the mutex held, and with that node or nil.
-func (f *fileSystem) refreshName(ctx context.Context, parent *node, name string, withData bool, use func(*node, *entry)) error {
+// refreshName reads a name, passes that to check, and updates or detaches its node.
+// It then calls use with the mutex held, and with that node or nil.
+func (f *fileSystem) refreshName(
+	ctx context.Context, parent *node, name string, withData bool, check func(*entry) error, use func(*node, *entry),
+) error {
 	for {
 		var child *node
 		f.runLocked(func() { child = parent.children[name] })
 		found, err := f.readName(ctx, parent, name, withData)
+		if err == nil && child != nil {
+			err = f.followMarker(ctx, child, &found)
+		}
+		if err == nil {
+			err = check(&found)
+		}
 		if err != nil {
 			return err
 		}
@@ -198,7 +227,7 @@ func (f *fileSystem) mergeEntry(n *node, found *entry, locked *node) bool {
 	switch {
 	case n == nil || found.version < n.entry.version && found.stamp != n.entry.stamp:
 		return true
-	case found.stamp == n.entry.stamp && found.fileType == n.fileType, found.fileType.IsDir() && n.fileType.IsDir():
+	case found.stamp == n.entry.stamp && found.fileType == n.fileType, n.isSameDirectory(found):
 		n.updateEntry(found)
 		return true
 	case n == locked:
@@ -258,7 +287,7 @@ func (f *fileSystem) refreshNode(ctx context.Context, n *node, withData bool) er
 	case isRoot:
 		return f.refreshRoot(ctx, n)
 	case isAttached:
-		return f.refreshName(ctx, parent, name, withData, func(*node, *entry) {})
+		return f.refreshName(ctx, parent, name, withData, func(*entry) error { return nil }, func(*node, *entry) {})
 	default:
 		return nil
 	}

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -19,11 +20,11 @@ import (
 // requireNoOtherType adds the conditions that the name at path is stored with no suffix but ownSuffix.
 func requireNoOtherType(m *engine.Mutation, path, ownSuffix string) {
 	for _, suffix := range []string{"", posixattr.LinkSuffix} {
-		if suffix != ownSuffix {
+		if suffix != ownSuffix && len(path)+len(suffix) <= history.MaxPathLength {
 			m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: path + suffix})
 		}
 	}
-	if ownSuffix != "/" {
+	if ownSuffix != "/" && len(path) < history.MaxPathLength {
 		m.AddCondition(history.Condition{Kind: history.ConditionPrefixAbsent, Path: path + "/"})
 	}
 }
@@ -44,7 +45,8 @@ func addMarker(m *engine.Mutation, directory *node, attributes map[string]string
 	body := engine.MakeInlineBody(nil)
 	body.Attributes = engine.EncodeAttributes(attributes)
 	m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: directory.getPath()})
-	m.AddContent(history.Change{Kind: history.ChangePut, Path: directory.getPath(), FileID: directory.entry.fileID}, &body)
+	fileID := cmp.Or(directory.substituteID, directory.entry.fileID)
+	m.AddContent(history.Change{Kind: history.ChangePut, Path: directory.getPath(), FileID: fileID}, &body)
 }
 
 // storeMarker precedes the removal of child, which may be the last file of a directory without a marker.
@@ -53,9 +55,9 @@ func (f *fileSystem) storeMarker(ctx context.Context, directory, child *node) er
 	if f.runLocked(func() { isNeeded = !directory.entry.isStored() && directory.getPath() != "" }); !isNeeded {
 		return nil
 	}
-	err := f.commitOperation(ctx, directory.volume, sharedWeight, func(m *engine.Mutation) {
+	err := f.commitInDirectories(ctx, []*node{directory}, sharedWeight, func(m *engine.Mutation) {
 		// Another mount may have removed the whole directory.
-		if child.entry.isStored() {
+		if child.entry.isStored() || directory.entry.isRemoved {
 			m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: child.getPath()})
 		}
 		addMarker(m, directory, nil)
@@ -75,7 +77,7 @@ func (f *fileSystem) checkNewName(ctx context.Context, parent *node, name string
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return checkName(parent.getPath(), name)
+	return checkName(parent.getPath(), name, len(posixattr.LinkSuffix))
 }
 
 // commitNewEntry stores created with data, or returns EEXIST.
@@ -83,7 +85,7 @@ func (f *fileSystem) commitNewEntry(ctx context.Context, parent *node, name stri
 	body := engine.MakeInlineBody(data)
 	body.Attributes, created.size = engine.EncodeAttributes(created.attributes), int64(len(data))
 	creator := getSender(ctx)
-	err := f.commitOperation(ctx, parent.volume, sharedWeight, func(m *engine.Mutation) {
+	err := f.commitInDirectories(ctx, []*node{parent}, sharedWeight, func(m *engine.Mutation) {
 		path := parent.getPath() + name
 		requireAbsentName(m, path)
 		m.AddContent(history.Change{Kind: history.ChangePut, Path: path + created.suffix, FileID: created.fileID}, &body)
@@ -108,7 +110,10 @@ func (f *fileSystem) createName(
 		if err := f.commitNewEntry(ctx, parent, name, &created, data); err != nil {
 			return err
 		}
-		f.runLocked(func() { f.fillEntry(f.addNode(parent.volume, parent, name, created), out, true) })
+		f.runLocked(func() {
+			parent.recordNameChange()
+			f.fillEntry(f.addNode(parent.volume, parent, name, created), out, true)
+		})
 		return nil
 	})
 }
@@ -138,16 +143,14 @@ func (f *fileSystem) findChild(ctx context.Context, parent *node, name string) (
 	if err := parent.volume.checkWriteGrant(ctx); err != nil {
 		return nil, err
 	}
-	retain := func(current *node, found *entry) {
-		if child = current; child == nil && found.isPresent() {
-			child = f.addNode(parent.volume, parent, name, *found)
+	retain := func(n *node) { n.lookupCount++ }
+	f.runLocked(func() {
+		if child = parent.children[name]; child != nil {
+			retain(child)
 		}
-		if child != nil {
-			child.lookupCount++
-		}
-	}
-	if f.runLocked(func() { retain(parent.children[name], new(entry)) }); child == nil {
-		err = f.refreshName(ctx, parent, name, false, retain)
+	})
+	if child == nil {
+		child, err = f.resolveName(ctx, parent, name, retain)
 	}
 	if err == nil && child == nil {
 		return nil, syscall.ENOENT
@@ -155,9 +158,23 @@ func (f *fileSystem) findChild(ctx context.Context, parent *node, name string) (
 	return child, err
 }
 
+// explainAbsence follows a change that did not find n at its path. The kernel may have cached a name that has another type by now.
+func (f *fileSystem) explainAbsence(ctx context.Context, n *node) error {
+	found, err := f.readOwnEntry(ctx, n)
+	switch {
+	case err != nil:
+		return err
+	case found.isPresent() && found.fileType != n.fileType:
+		return errOutdatedNode
+	default:
+		return syscall.ENOENT
+	}
+}
+
 // markRemoved follows the commit that removed n from its directory. The caller holds the mutex.
 func (n *node) markRemoved(result *history.Result) {
 	n.parent.removalVersion = max(n.parent.removalVersion, result.Version)
+	n.parent.recordNameChange()
 	n.isUnlinked = true
 	delete(n.parent.children, n.name)
 }
@@ -184,7 +201,7 @@ func (f *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, 
 			}
 		})
 		switch {
-		case isConflictCopy:
+		case isConflictCopy || n.fileType.IsDir():
 			return errOutdatedNode
 		case isUnpublished:
 			return nil
@@ -201,7 +218,7 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 	v, sender := n.volume, f.threads.findProcess(header)
 	for checksBase := true; ; checksBase = false {
 		var path string
-		err := f.commitOperation(ctx, v, sharedWeight, func(m *engine.Mutation) {
+		err := f.commitInDirectories(ctx, []*node{parent}, sharedWeight, func(m *engine.Mutation) {
 			var base stamp
 			if path = n.getPath(); checksBase {
 				base = v.bases.findRemovalBase(path, sender)
@@ -213,7 +230,7 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 			n.markRemoved(result)
 		})
 		if errors.Is(err, engine.ErrPathAbsent) {
-			return syscall.ENOENT
+			return f.explainAbsence(ctx, n)
 		}
 		if !errors.Is(err, engine.ErrConditionFailed) {
 			return err
@@ -253,7 +270,7 @@ func (f *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, n
 		if err := f.storeMarker(ctx, parent, n); err != nil {
 			return err
 		}
-		err = f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
+		err = f.commitInDirectories(ctx, []*node{parent}, sharedWeight, func(m *engine.Mutation) {
 			path := parent.getPath() + name + "/"
 			m.AddCondition(history.Condition{Kind: history.ConditionDirectoryEmpty, Path: path})
 			m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: path})
@@ -262,7 +279,7 @@ func (f *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, n
 		switch {
 		case errors.Is(err, engine.ErrPathAbsent):
 			f.runLocked(n.detachFromParent)
-			return syscall.ENOENT
+			return f.explainAbsence(ctx, n)
 		case errors.Is(err, engine.ErrConditionFailed):
 			return syscall.ENOTEMPTY
 		default:

@@ -34,6 +34,8 @@ type node struct {
 	removalVersion uint64
 	// lookupVersion is the last version at which a name of the directory was read.
 	lookupVersion uint64
+	// substituteID, unless 0, is shown instead of the ID of a directory that another one had first.
+	substituteID uint64
 	// creation is nil unless an open on this mount has created the file, and it still has that name.
 	creation *creation
 	// nextFrameNames are the names in the directory that would continue a numbered sequence of opens.

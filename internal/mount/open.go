@@ -153,6 +153,11 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		if err := f.checkNewName(ctx, parent, name); err != nil {
 			return err
 		}
+		var lookupVersion uint64
+		f.runLocked(func() { lookupVersion = parent.lookupVersion })
+		if err := f.confirmDirectory(ctx, parent, lookupVersion); err != nil {
+			return err
+		}
 		created, opener, startedAt := makeNewEntry(fs.FileMode(in.Mode).Perm()), f.threads.findProcess(&in.InHeader), time.Now()
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {
 			err := f.commitNewEntry(ctx, parent, name, &created, nil)
@@ -167,6 +172,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		created.content = content.NewVersion(parent.volume.MakeSource(unprunedVersion), nil)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
+		parent.recordNameChange()
 		n := f.addNode(parent.volume, parent, name, created)
 		n.creation = &creation{opener, startedAt, max(created.version, parent.lookupVersion)}
 		if in.Flags&syscall.O_EXCL != 0 {

@@ -17,7 +17,7 @@ import (
 
 // rename is one call of rename(2). The kernel holds the locks of both directories, so no other call changes their names.
 type rename struct {
-	source *node
+	source, oldParent *node
 	// target is the node that the new name has on this mount, or nil.
 	target     *node
 	newParent  *node
@@ -38,7 +38,7 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 	}
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, oldParent *node) (err error) {
 		r := &rename{
-			newParent: f.getNode(in.Newdir), newName: newName, mayReplace: in.Flags == 0,
+			oldParent: oldParent, newParent: f.getNode(in.Newdir), newName: newName, mayReplace: in.Flags == 0,
 			sender: f.threads.findProcess(&in.InHeader), checksBases: true,
 		}
 		if err := f.checkNewName(ctx, r.newParent, newName); err != nil {
@@ -136,7 +136,7 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 			return err
 		}
 		var sourcePath string
-		err := f.commitOperation(ctx, r.source.volume, sharedWeight, func(m *engine.Mutation) {
+		err := f.commitInDirectories(ctx, []*node{r.oldParent, r.newParent}, sharedWeight, func(m *engine.Mutation) {
 			sourcePath = r.source.getPath()
 			r.addFileRename(m)
 		}, r.applyFileRename)
@@ -150,7 +150,7 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 		case isNameTaken(err):
 			return syscall.EEXIST
 		case failed.Path == sourcePath && errors.Is(err, engine.ErrPathAbsent):
-			return syscall.ENOENT
+			return f.explainAbsence(ctx, r.source)
 		case failed.ContentVersion == 0:
 			return errOutdatedNode
 		case failed.Path != sourcePath && r.replaced != nil:
@@ -253,6 +253,8 @@ func (r *rename) applyFileRename(result *history.Result) {
 func (r *rename) moveSource(result *history.Result) {
 	oldParent := r.source.parent
 	oldParent.removalVersion = max(oldParent.removalVersion, result.Version)
+	oldParent.recordNameChange()
+	r.newParent.recordNameChange()
 	delete(oldParent.children, r.source.name)
 	r.source.attachTo(r.newParent, r.newName)
 	r.source.entry.applyResult(result)
@@ -268,7 +270,7 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 		return err
 	}
 	var sourcePath, targetPath string
-	err := f.commitOperation(ctx, r.source.volume, exclusiveWeight, func(m *engine.Mutation) {
+	err := f.commitInDirectories(ctx, []*node{r.source, r.newParent}, exclusiveWeight, func(m *engine.Mutation) {
 		sourcePath, targetPath = r.source.getPath(), r.newParent.getPath()+r.newName
 		m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: sourcePath})
 		if r.mayReplace {

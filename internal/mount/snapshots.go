@@ -55,7 +55,8 @@ func (f *fileSystem) lookUpSnapshotDirectory(parent *node, name string, out *fus
 	return nil
 }
 
-// lookUpSnapshot is Lookup in the directory of snapshots.
+// lookUpSnapshot is Lookup in the directory of snapshots. The kernel does not cache the name, because no later request could
+// tell that another snapshot has it.
 func (f *fileSystem) lookUpSnapshot(ctx context.Context, directory *node, name string, out *fuse.EntryOut) error {
 	v, err := f.openSnapshot(ctx, directory.parent.volume, name)
 	if errors.Is(err, engine.ErrNotFound) || errors.Is(err, engine.ErrInvalid) {

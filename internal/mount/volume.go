@@ -49,6 +49,9 @@ type volume struct {
 	// shownIDs maps the ID of a file that has replaced an unpublished one to the ID of that, until its handles are closed.
 	// SQLite refuses to write to a database whose inode number has changed.
 	shownIDs map[uint64]shownID
+	// inodeOwnerIDs maps the ID of each directory to the node that last showed it.
+	inodeOwnerIDs  map[uint64]uint64
+	directoryTimes directoryTimes
 	// snapshotDirectory is nil until its first lookup.
 	snapshotDirectory *node
 }
@@ -81,6 +84,7 @@ func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, i
 		Store:  content.Store{Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache},
 		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{},
 		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: baseTable{paths: map[string]*pathBases{}},
+		inodeOwnerIDs: map[uint64]uint64{}, directoryTimes: directoryTimes{changes: map[uint64]nameChange{}, startedAt: f.startedAt},
 		shownIDs: map[uint64]shownID{}, lateSaves: map[*fileHandle]time.Time{},
 	}
 }

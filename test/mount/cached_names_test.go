@@ -22,6 +22,7 @@ import (
 var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"OpenAfterListingAndAppend": testOpenAfterListingAndAppend, "OpenBesideStat": testOpenBesideStat,
 	"OpenOfReplacedLink": testOpenOfReplacedLink, "OpenWithoutLookup": testOpenWithoutLookup, "RenameToOwnName": testRenameToOwnName,
+	"RemovalOfCachedName": testRemovalOfCachedName, "ReusedSnapshotName": testReusedSnapshotName,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -146,6 +147,24 @@ func testRenameToOwnName(t *testing.T, f *fixture) {
 	f.first.requireScript(fmt.Sprintf(`exec python3 -c 'import os, pathlib
 os.listdir(); pathlib.Path("%s").write_text("theirs"); os.rename("cut.edl", "cut.edl")'`, f.second.getPath("cut.edl")))
 	f.first.requireFile("cut.edl", "theirs")
+}
+
+func testRemovalOfCachedName(t *testing.T, f *fixture) {
+	f.PutFile("latest", nil)
+	require.NoError(t, os.Symlink("target", f.second.getPath("link")))
+	f.first.listNames(".")
+	require.NoError(t, os.Rename(f.second.getPath("link"), f.second.getPath("latest")))
+	require.NoError(t, syscall.Unlink(f.first.getPath("latest")))
+	require.Empty(t, f.second.listNames("."))
+}
+
+func testReusedSnapshotName(t *testing.T, f *fixture) {
+	for _, content := range []string{"first", "second", "third"} {
+		f.createSnapshot(t, "latest", content)
+		f.first.requireFile(".snapshots/latest/shots/file", content)
+		_, err := f.DeleteSnapshot(t.Context(), "latest")
+		require.NoError(t, err)
+	}
 }
 
 func TestUnavailableFileBlocksOnlyItsReads(t *testing.T) {

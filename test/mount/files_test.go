@@ -29,6 +29,7 @@ func TestFiles(t *testing.T) {
 	c := startCluster(t)
 	runSubtests(t, c, fileTests)
 	runSubtests(t, c, cachedNameTests)
+	runSubtests(t, c, directoryTests)
 }
 
 func testOpenSeesLastSave(t *testing.T, f *fixture) {

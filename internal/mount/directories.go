@@ -1,0 +1,191 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/engine"
+)
+
+// The node of a directory stands for its marker, and not for its path: a process may keep it as its working directory while another
+// mount gives its name to another one. Reads below it count only once it is confirmed, and changes of its names are conditional on it.
+// A directory without a marker is known by the absence of one, and by its parent.
+
+const (
+	// currentVersion makes confirmDirectory read in any case.
+	currentVersion = math.MaxUint64
+	// maxMarkerVersions bounds the reads of followMarker.
+	maxMarkerVersions = 100
+)
+
+// isSameDirectory reports whether found, which was read at the path of n, is that directory. The caller holds the mutex.
+func (n *node) isSameDirectory(found *entry) bool {
+	switch {
+	case !n.fileType.IsDir() || !found.fileType.IsDir():
+		return false
+	case n.entry.isStored():
+		return found.stamp == n.entry.stamp
+	default:
+		return !found.isStored() || found.fileID == deriveDirectoryID(n.getPath())
+	}
+}
+
+// listIdentifyingDirectories returns the directory n and its ancestors, up to the first whose marker is at its path.
+// It omits the root of the volume, which is a path. The caller holds the mutex.
+func (n *node) listIdentifyingDirectories() (directories []*node) {
+	for ; !n.isVolumeRoot(); n = n.parent {
+		if directories = append(directories, n); n.entry.isStored() && !n.entry.isRemoved {
+			break
+		}
+	}
+	return directories
+}
+
+// confirmDirectory returns errOutdatedNode if something else has taken the path of directory. It reads nothing if that was ruled out
+// at minVersion or later. A rename writes all files that it moves, so for one file, minVersion need only be that file's version.
+func (f *fileSystem) confirmDirectory(ctx context.Context, directory *node, minVersion uint64) error {
+	if directory.volume == nil || directory.volume.isSnapshot() {
+		return nil
+	}
+	isRead := map[*node]bool{}
+	for {
+		var reads errgroup.Group
+		readCount := len(isRead)
+		f.runLocked(func() {
+			for _, n := range directory.listIdentifyingDirectories() {
+				if n.entry.version < minVersion && !isRead[n] {
+					isRead[n] = true
+					reads.Go(func() error { return f.refreshDirectory(ctx, n) })
+				}
+			}
+		})
+		if err := reads.Wait(); err != nil || len(isRead) == readCount {
+			return err
+		}
+	}
+}
+
+// confirmParent is confirmDirectory for what a lookup has found.
+func (f *fileSystem) confirmParent(ctx context.Context, parent *node, found *entry) error {
+	if found.isStored() {
+		return f.confirmDirectory(ctx, parent, found.fileVersion)
+	}
+	err := f.confirmDirectory(ctx, parent, found.version)
+	if found.isPresent() || !errors.Is(err, errOutdatedNode) {
+		return err
+	}
+	// The kernel repeats no mkdir or symlink whose lookup has failed. While it may have reached parent by a cached name,
+	// the absence is the right answer for that path, and the creation itself gets errOutdatedNode.
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, n := range parent.listIdentifyingDirectories() {
+		if n.entry.hasSuccessor && time.Since(n.cachedAt) < 2*cacheTimeout {
+			return nil
+		}
+	}
+	return err
+}
+
+// refreshDirectory returns errOutdatedNode if the name of n has another directory, a file or a link. An absent name is no error.
+func (f *fileSystem) refreshDirectory(ctx context.Context, n *node) error {
+	found, err := f.readOwnEntry(ctx, n)
+	if err == nil {
+		err = f.followMarker(ctx, n, &found)
+	}
+	if err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case found.version < n.entry.version:
+	case n.isSameDirectory(&found):
+		n.updateEntry(&found)
+	case !found.isPresent():
+		n.entry.version, n.entry.isRemoved = found.version, true
+	default:
+		n.entry.hasSuccessor = found.fileType.IsDir()
+		n.detachFromParent()
+		return errOutdatedNode
+	}
+	return nil
+}
+
+// readOwnEntry reads the name of n without content, and again if this mount renames n meanwhile.
+func (f *fileSystem) readOwnEntry(ctx context.Context, n *node) (found entry, err error) {
+	for isRenamed := true; isRenamed && err == nil; {
+		var parent *node
+		var name string
+		f.runLocked(func() { parent, name = n.parent, n.name })
+		found, err = f.readName(ctx, parent, name, false)
+		f.runLocked(func() { isRenamed = n.parent != parent || n.name != name })
+	}
+	return found, err
+}
+
+// followMarker gives n the marker found, if the history shows that puts have written it in place, as `ostraka put -r` and S3 clients do.
+// Each put makes a new file, but the directory stays. Without that history, found counts as another directory.
+func (f *fileSystem) followMarker(ctx context.Context, n *node, found *entry) error {
+	var known entry
+	var path string
+	f.runLocked(func() {
+		if n.fileType.IsDir() && found.fileType.IsDir() && !n.isSameDirectory(found) {
+			known, path = n.entry, strings.TrimSuffix(n.getPath(), "/")
+		}
+	})
+	later := *found
+	for count := 0; path != "" && count < maxMarkerVersions && later.isStored() && later.fileVersion > known.version; count++ {
+		pinned := f.newVolume(n.volume.Handle.AtVersion(later.fileVersion-1), n.volume.Allocation, n.volume.inodeMask)
+		earlier, err := f.readPath(ctx, pinned, path, false)
+		if errors.Is(err, engine.ErrVersionPruned) || errors.Is(err, engine.ErrPermission) {
+			return nil
+		}
+		isRenamedHere := earlier.stamp != later.stamp && !later.contentTime.Equal(later.changeTime)
+		if err != nil || !earlier.fileType.IsDir() || isRenamedHere {
+			return err
+		}
+		if earlier.contentVersion == known.contentVersion {
+			f.runLocked(func() {
+				if n.entry.stamp == known.stamp && n.entry.version <= found.version {
+					n.entry = *found
+				}
+			})
+			return nil
+		}
+		later = earlier
+	}
+	return nil
+}
+
+// enterDirectory precedes an opendir or a chdir, whose node the kernel may have taken from its cache. No later call could correct that.
+func (f *fileSystem) enterDirectory(ctx context.Context, n *node) error {
+	if err := f.confirmDirectory(ctx, n, currentVersion); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	// The repetition then fails to find the name, or, in a working directory, finds it empty.
+	if n.entry.isRemoved && n.isAttached() {
+		n.detachFromParent()
+		return errOutdatedNode
+	}
+	return nil
+}
+
+func (f *fileSystem) Access(interrupted <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) (err error) {
+		if n.fileType.IsDir() {
+			return f.enterDirectory(ctx, n)
+		}
+		f.runLocked(func() { err = n.checkAccess(in.Uid, in.Mask) })
+		return err
+	})
+}

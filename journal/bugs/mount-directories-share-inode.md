@@ -1,0 +1,18 @@
+# Two directories had one inode number
+
+Found by an independent test of the mount, by a model.
+
+**How it showed.** `mount_two_directories_share_inode`: after `mv render render.v1` and a put into `render/`, `cp -r`, `du` and `find` omitted one of the two.
+
+**Cause.** A directory without a marker derives its ID from its path. Its rename stores that ID, and the next such directory derives it again.
+
+**Fix.** A mount knows which node shows each directory's ID. If a lookup finds that ID elsewhere, and a read shows that the first directory still exists, the second gets a random number. Its marker stores that number.
+
+**Rejected.** A random ID at the rename would change the inode number at each first rename. A generation in the parent's marker fails for the root, which has none.
+The successor cannot know of the rename from anything at its own path, so equal numbers on all mounts are given up, but only for directories that had one number before.
+
+**Left.** If the kernel has forgotten the first directory, the second shows its number.
+
+**Test.** `TestFiles/DirectoryInodes`, which failed before.
+
+**Cost.** One read at a collision, and at the first lookup of a directory that another mount has renamed.
