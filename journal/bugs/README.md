@@ -189,6 +189,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A scan ended early, and a rebuilt member lacked files](truncated-scans.md)
 - [Two owners held one exclusive lock](two-holders-of-one-lock.md)
 - [Two recent disk images rolled back an acknowledged deletion](two-old-disks.md)
+- [One unattended conflict dropped later versions](unattended-conflict-dropped-versions.md)
 - [A repeated completion and a prefix restore were acknowledged without 7 holders](unconfirmed-repetitions.md)
 - [An undo after an unrecorded transfer was overwritten](undo-after-unrecorded-transfer.md)
 - [A drain's copy escaped the throttle](unthrottled-copy.md)

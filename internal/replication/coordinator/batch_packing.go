@@ -119,8 +119,10 @@ func (p *batchPacking) isExcludedByWrites(s *Submission, writes *pathWrites) boo
 }
 
 // recordConflict learns from a decided result that the allocation checks conflicts.
+// An unattended operation proves nothing, because members check it in every allocation.
 func (t *term) recordConflict(operation *history.Operation, result *history.Result) {
-	if result.Status == history.StatusConflict && !result.Duplicate && isSingleChange(operation, history.ChangePut) {
+	isPlainPut := !operation.IsUnattended && isSingleChange(operation, history.ChangePut)
+	if result.Status == history.StatusConflict && !result.Duplicate && isPlainPut {
 		t.conflictVersion = result.Version
 	}
 }

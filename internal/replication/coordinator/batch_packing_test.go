@@ -88,3 +88,27 @@ func TestOverloadedPathRefusesOnlyItsOwnWrites(t *testing.T) {
 	require.ErrorIs(t, excess.err, wire.ErrOverloaded)
 	other.requireApplied()
 }
+
+func TestUnattendedConflictLeavesEachWriteItsOwnVersion(t *testing.T) {
+	client := newScenario(t).newClient()
+	client.submit(makeChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{LastWriterWins: new(true)}}))
+	client.run(allMembers)
+	client.put("x", "attended")
+	submission := makePut("x", "unattended")
+	submission.Operation.IsUnattended = true
+	unattended := client.submit(submission)
+	client.run(allMembers)
+	require.Equal(t, history.StatusConflict, unattended.result.Status)
+
+	var writes []*testWrite
+	for index := range 2 * maxUndecidedBatches {
+		writes = append(writes, client.put("x", fmt.Sprint(index)))
+	}
+	client.run(allMembers)
+	versions := map[uint64]bool{}
+	for _, write := range writes {
+		write.requireApplied()
+		versions[write.result.Version] = true
+	}
+	require.Len(t, versions, len(writes))
+}
