@@ -3,218 +3,340 @@
 package mount
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
-	"strings"
 )
 
-// maxBasePaths bounds a baseTable to about 50 MiB.
-const maxBasePaths = 200_000
+// This file has the rule of docs/mount.md, "Conflicts". A save may replace only the version that its process has seen, its base.
+// A process without one inherits the oldest read of its session. fileSystem.mutex guards all calls.
 
-// baseTable remembers which version of each path the mount's processes have seen. A save may replace only that version, its base.
-type baseTable struct {
-	paths map[string]*pathBases
-	clock uint64
-}
+// unknownBase matches no stored file.
+var unknownBase = stamp{fileID: math.MaxUint64, contentVersion: math.MaxUint64}
 
-type pathBases struct {
-	processes []processBase
-	// oldestRead is the first version that was read since the last save or reported conflict, or zero.
-	oldestRead stamp
-	// isRemoved means that this mount has removed oldestRead.
-	isRemoved bool
-	usedAt    uint64
-}
-
-type processBase struct {
-	process process
-	stamp   stamp
+// base is what one process knows of one path.
+type base struct {
+	holder *baseHolder
+	stamp  stamp
+	// origin, unless nil, is the open with which holder began to write a path that it had not read, as it does for a temporary file.
+	origin *creation
+	// scope selects the processes that inherit the base. A value above 0 limits them to the descendants of holder.lineage[scope-1].
+	scope   int32
+	removal removal
+	// isHint means that holder has only created, moved or begun to change the file. stamp is then no base.
+	isHint  bool
 	hasRead bool
-	// isRemoved means that the user of process has removed that version.
-	isRemoved bool
+	// isSaver means that holder itself has put stamp at the path.
+	isSaver bool
 }
 
-// findBase returns zero if any version may be replaced.
-func (t *baseTable) findBase(path string, saver process) stamp {
-	bases := t.paths[path]
-	if bases == nil {
-		return stamp{}
+const emptyScope, sessionScope = 0, -1
+
+// removal says that a process of the same user has removed the path since a base was set.
+type removal uint8
+
+const (
+	notRemoved removal = iota
+	removedLaterVersion
+	removedSameVersion
+	removedByHolder
+)
+
+func findBaseOf(bases []base, holder *baseHolder) *base {
+	if index := slices.IndexFunc(bases, func(b base) bool { return b.holder == holder }); index >= 0 {
+		return &bases[index]
 	}
-	return cmp.Or(t.findOwnBase(path, saver), bases.oldestRead)
+	return nil
 }
 
-// findRemovalBase is findBase for the removal of path. A version that is already removed is no base for that,
+// takeBaseOf moves the base of holder to the end, so that bases stay in the order of their reads. It adds a hint if there is none.
+func takeBaseOf(bases *[]base, holder *baseHolder) *base {
+	taken := base{holder: holder, isHint: true}
+	if found := findBaseOf(*bases, holder); found != nil {
+		taken = *found
+	}
+	*bases = append(slices.DeleteFunc(*bases, func(b base) bool { return b.holder == holder }), taken)
+	return &(*bases)[len(*bases)-1]
+}
+
+func (b *base) isInheritedBy(heir *baseHolder) bool {
+	switch {
+	case b.scope == emptyScope:
+		return false
+	case heir.descendsFrom(b.holder.process):
+		return true
+	default:
+		return heir.sharesSession(b.holder) && (b.scope == sessionScope || heir.descendsFrom(b.holder.lineage[b.scope-1]))
+	}
+}
+
+// selectBase returns nil if saver has no base. A version that is already removed is no base for another removal,
 // or a process could not delete a lock file or a job file of the same name again.
-func (t *baseTable) findRemovalBase(path string, remover process) stamp {
-	if bases := t.paths[path]; bases != nil {
-		if index := bases.findProcess(remover); (index < 0 && bases.isRemoved) || (index >= 0 && bases.processes[index].isRemoved) {
-			return stamp{}
+func selectBase(bases []base, saver *baseHolder, isRemoval bool) *base {
+	if own := findBaseOf(bases, saver); own != nil && !own.isHint {
+		if isRemoval && own.removal == removedByHolder {
+			return nil
+		}
+		return own
+	}
+	for i := range bases {
+		if b := &bases[i]; !b.isHint && b.isInheritedBy(saver) && (!isRemoval || b.removal == notRemoved) {
+			return b
 		}
 	}
-	return t.findBase(path, remover)
+	return nil
 }
 
-// isSeenByUser reports whether seen is the base of any process of userID.
-func (t *baseTable) isSeenByUser(path string, userID uint32, seen stamp) bool {
-	bases := t.paths[path]
-	return bases != nil && slices.ContainsFunc(bases.processes, func(base processBase) bool {
-		return base.process.userID == userID && base.stamp == seen
-	})
+// findBase returns zero if any version may be replaced. stored is the last that the mount has found at path.
+func (t *baseTable) findBase(path string, saver process, stored *entry) stamp {
+	return t.resolveBase(path, saver, stored, false)
 }
 
-// findOwnBase returns zero if saver has neither read nor written path.
-func (t *baseTable) findOwnBase(path string, saver process) stamp {
-	if bases := t.paths[path]; bases != nil {
-		if index := bases.findProcess(saver); index >= 0 {
-			return bases.processes[index].stamp
-		}
+// findRemovalBase is findBase for the removal of path.
+func (t *baseTable) findRemovalBase(path string, remover process, stored *entry) stamp {
+	return t.resolveBase(path, remover, stored, true)
+}
+
+func (t *baseTable) resolveBase(path string, p process, stored *entry, isRemoval bool) stamp {
+	bases, saver := t.getBases(path), t.getHolder(p)
+	if selected := selectBase(bases, saver, isRemoval); selected != nil {
+		return selected.stamp
+	}
+	// An evicted base may have been any version since the lowest one, so only a file that is unchanged since then is safe.
+	own := findBaseOf(bases, saver)
+	minVersion, isEvicted := t.evictedVersions[evictedKey{process: p}]
+	if isEvicted = isEvicted && (own == nil || own.isHint && !own.isSaver); !isEvicted {
+		minVersion, isEvicted = t.evictedVersions[evictedKey{process: saver.session, isSession: true}]
+		isEvicted = isEvicted && !slices.ContainsFunc(bases, func(b base) bool {
+			return b.isHint && b.isInheritedBy(saver) || b.isSaver && b.stamp == stored.stamp && b.holder.userID == p.userID
+		})
+	}
+	switch {
+	case !isEvicted || !stored.isStored():
+		return stamp{}
+	case stored.fileVersion <= minVersion:
+		return stored.stamp
+	default:
+		return unknownBase
+	}
+}
+
+// findOwnBase returns zero if p has neither read nor saved path.
+func (t *baseTable) findOwnBase(path string, p process) stamp {
+	if own := findBaseOf(t.getBases(path), t.getHolder(p)); own != nil && !own.isHint {
+		return own.stamp
 	}
 	return stamp{}
 }
 
-func (b *pathBases) findProcess(searched process) int {
-	return slices.IndexFunc(b.processes, func(base processBase) bool { return base.process == searched })
+// isSavedByUser reports whether a process of userID has put saved at path.
+func (t *baseTable) isSavedByUser(path string, userID uint32, saved stamp) bool {
+	return slices.ContainsFunc(t.getBases(path), func(b base) bool { return b.isSaver && b.stamp == saved && b.holder.userID == userID })
 }
 
-func (t *baseTable) setBase(path string, owner process, seen stamp) *pathBases {
-	bases := t.paths[path]
-	if bases == nil {
-		if len(t.paths) >= maxBasePaths {
-			t.evictPaths(maxBasePaths / 4)
+// findOrigin returns the open with which p, or else another process of its session, began to write stored. It may be nil.
+func (t *baseTable) findOrigin(path string, p process, stored stamp) (origin *creation) {
+	renamer := t.getHolder(p)
+	for _, b := range t.getBases(path) {
+		isSameFile := b.stamp == stored || b.isHint && b.stamp.fileID == stored.fileID
+		if b.origin != nil && isSameFile && (b.holder == renamer || origin == nil && b.holder.sharesSession(renamer)) {
+			origin = b.origin
 		}
-		bases = new(pathBases)
-		t.paths[path] = bases
 	}
-	t.clock++
-	bases.usedAt = t.clock
-	if index := bases.findProcess(owner); index >= 0 {
-		bases.processes[index].stamp, bases.processes[index].isRemoved = seen, false
+	return origin
+}
+
+func (t *baseTable) recordRead(path string, p process, seen *entry) {
+	reader := t.getHolderAt(p, seen.version)
+	t.updateBases(path, func(bases []base) []base {
+		scope := int32(sessionScope)
+		for i := range bases {
+			b := &bases[i]
+			if b.removal != notRemoved && b.isInheritedBy(reader) {
+				b.scope = emptyScope
+			}
+			// A command that reads its own output back, as Git does with a commit's message, must not restrict later commands.
+			if index := reader.findCommonAncestor(b.holder); b.isSaver && b.stamp == seen.stamp && index >= 0 {
+				scope = int32(index + 1)
+			}
+		}
+		own := findBaseOf(bases, reader)
+		if own == nil || own.stamp != seen.stamp {
+			own = takeBaseOf(&bases, reader)
+			*own = base{holder: reader, stamp: seen.stamp}
+		}
+		own.scope, own.removal, own.isHint, own.hasRead = scope, notRemoved, false, true
 		return bases
-	}
-	const minSweptCount = 16
-	if count := len(bases.processes); count >= minSweptCount && count == cap(bases.processes) {
-		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool { return !base.process.isRunning() })
-	}
-	bases.processes = append(bases.processes, processBase{process: owner, stamp: seen})
-	return bases
+	})
 }
 
-func (t *baseTable) recordRead(path string, reader process, seen stamp) {
-	bases := t.setBase(path, reader, seen)
-	bases.processes[bases.findProcess(reader)].hasRead = true
-	if bases.oldestRead == (stamp{}) || bases.isRemoved {
-		bases.oldestRead, bases.isRemoved = seen, false
-	}
-}
-
-// recordSave advances all processes of the saver's user, because an application may save through a child process.
-func (t *baseTable) recordSave(path string, saver process, saved stamp) {
-	bases := t.setBase(path, saver, saved)
-	bases.oldestRead, bases.isRemoved = stamp{}, false
-	for i := range bases.processes {
-		if base := &bases.processes[i]; base.process.userID == saver.userID {
-			base.stamp, base.isRemoved = saved, false
+// recordChange follows the creation of stored, or a first unsaved change of it, through a handle from opened.
+func (t *baseTable) recordChange(path string, p process, stored stamp, opened *creation) {
+	writer := t.getHolder(p)
+	t.updateBases(path, func(bases []base) []base {
+		own := findBaseOf(bases, writer)
+		if own == nil || own.isHint && own.stamp.fileID != stored.fileID {
+			own = takeBaseOf(&bases, writer)
+			*own = base{holder: writer, stamp: stored, isHint: true}
 		}
+		if !own.hasRead && (own.origin == nil || own.stamp.fileID != stored.fileID) {
+			own.origin = opened
+		}
+		return bases
+	})
+}
+
+// recordSave follows the replacement of replaced, which is zero or unpublished if path was absent.
+func (t *baseTable) recordSave(path string, p process, replaced stamp, saved *entry) {
+	t.recordReplacement(path, p, replaced, saved, func(own *base) { own.isHint = false })
+}
+
+// recordCreation follows the creation of an empty file, which gives its creator no base.
+func (t *baseTable) recordCreation(path string, p process, created *entry) {
+	t.recordReplacement(path, p, stamp{}, created, func(own *base) { own.isHint, own.hasRead, own.origin = true, false, nil })
+}
+
+// recordReplacement also advances the user's other processes that had the replaced version,
+// because an application may save through a child process. An outdated one stays outdated.
+func (t *baseTable) recordReplacement(path string, p process, replaced stamp, saved *entry, finish func(own *base)) {
+	saver := t.getHolderAt(p, saved.version)
+	t.updateBases(path, func(bases []base) []base {
+		var previous stamp
+		if selected := selectBase(bases, saver, false); selected != nil {
+			previous = selected.stamp
+		}
+		own := takeBaseOf(&bases, saver)
+		for i := range bases {
+			b := &bases[i]
+			isCurrent := b.stamp == replaced || replaced.contentVersion == 0 && b.removal >= removedSameVersion
+			if b.isSaver = b == own; b == own || isCurrent && b.holder.userID == p.userID {
+				b.stamp, b.scope, b.removal = saved.stamp, emptyScope, notRemoved
+			} else if b.origin = nil; b.stamp == previous && b.isInheritedBy(saver) {
+				b.scope = emptyScope
+			}
+		}
+		finish(own)
+		return bases
+	})
+	// The file that the process has moved away was a backup, which other machines replace in their own saves.
+	if saver.movedSource == path {
+		t.updateBases(saver.movedTarget, func(bases []base) []base {
+			if own := findBaseOf(bases, saver); own != nil && !own.hasRead {
+				own.isHint = true
+			}
+			return bases
+		})
+		saver.movedSource, saver.movedTarget = "", ""
 	}
 }
 
 // recordAppend advances only the bases that were current, because an append succeeds without its process having seen the file.
 func (t *baseTable) recordAppend(path string, saver process, previous, saved stamp) {
-	bases := t.paths[path]
-	if bases == nil {
-		return
-	}
-	if bases.oldestRead == previous {
-		bases.oldestRead = saved
-	}
-	for i := range bases.processes {
-		if base := &bases.processes[i]; base.process.userID == saver.userID && base.stamp == previous {
-			base.stamp = saved
-		}
-	}
-}
-
-func (t *baseTable) recordConflict(path string) {
-	if bases := t.paths[path]; bases != nil {
-		bases.oldestRead = stamp{}
-		// The repetition of a refused save may begin with a removal.
-		for i := range bases.processes {
-			bases.processes[i].isRemoved = false
-		}
-	}
-}
-
-// recordRemoval follows the removal of the file at path by remover. The bases of readers remain, because the removal may be the first
-// step of a save. Those of a file that was only written end, because other machines may use the same temporary name.
-func (t *baseTable) recordRemoval(path string, remover process) {
-	if bases := t.paths[path]; bases != nil {
-		bases.isRemoved = true
-		for i := range bases.processes {
-			if base := &bases.processes[i]; base.process.userID == remover.userID {
-				base.isRemoved = true
+	t.updateBases(path, func(bases []base) []base {
+		for i := range bases {
+			if b := &bases[i]; b.holder.userID == saver.userID && b.stamp == previous {
+				b.stamp = saved
 			}
 		}
-		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool { return base.isRemoved && !base.hasRead })
-		if len(bases.processes) == 0 {
-			delete(t.paths, path)
-		}
-	}
-}
-
-// recordCreation follows the creation of an empty file at path by creator, whose user then has no earlier version of it.
-func (t *baseTable) recordCreation(path string, creator process) {
-	if bases := t.paths[path]; bases != nil {
-		bases.oldestRead = stamp{}
-		bases.processes = slices.DeleteFunc(bases.processes, func(base processBase) bool { return base.process.userID == creator.userID })
-	}
-}
-
-func (t *baseTable) renamePrefix(source, target string) {
-	moved := map[string]*pathBases{}
-	for path, bases := range t.paths {
-		if remainder, isMoved := strings.CutPrefix(path, source); isMoved {
-			moved[target+remainder] = bases
-			delete(t.paths, path)
-		} else if bases.isRemoved && strings.HasPrefix(path, target) {
-			delete(t.paths, path)
-		}
-	}
-	maps.Copy(t.paths, moved)
-}
-
-// evictPaths first forgets what no running process has seen, and then the paths of the processes that have seen the most.
-// So a backup that reads every file does not evict the few that an editor has loaded.
-func (t *baseTable) evictPaths(evictedCount int) {
-	pathCounts := map[process]int{}
-	for _, bases := range t.paths {
-		for _, base := range bases.processes {
-			pathCounts[base.process]++
-		}
-	}
-	for counted := range pathCounts {
-		if !counted.isRunning() {
-			pathCounts[counted] = math.MaxInt
-		}
-	}
-	type candidate struct {
-		path         string
-		minPathCount int
-		usedAt       uint64
-	}
-	candidates := make([]candidate, 0, len(t.paths))
-	for path, bases := range t.paths {
-		added := candidate{path, math.MaxInt, bases.usedAt}
-		for _, base := range bases.processes {
-			added.minPathCount = min(added.minPathCount, pathCounts[base.process])
-		}
-		candidates = append(candidates, added)
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(b.minPathCount, a.minPathCount), cmp.Compare(a.usedAt, b.usedAt))
+		return bases
 	})
-	for _, evicted := range candidates[:evictedCount] {
-		delete(t.paths, evicted.path)
+}
+
+// recordRename follows the rename of moved from sourcePath. The renamer has seen it at targetPath only if it had at sourcePath.
+func (t *baseTable) recordRename(sourcePath, targetPath string, p process, replaced stamp, moved *entry) {
+	isTemporary := t.findOrigin(sourcePath, p, moved.stamp) != nil
+	isSeen := isTemporary || t.findOwnBase(sourcePath, p) == moved.stamp
+	t.recordRemoval(sourcePath, p, moved.stamp)
+	t.recordReplacement(targetPath, p, replaced, moved, func(own *base) { own.isHint, own.origin = own.isHint && !isSeen, nil })
+	if renamer := t.getHolder(p); !isTemporary {
+		renamer.movedSource, renamer.movedTarget = sourcePath, targetPath
 	}
+}
+
+// recordConflict follows a refused change of path by p. Its own base stays, but a later command may repeat the change.
+func (t *baseTable) recordConflict(path string, p process) {
+	refused := t.getHolder(p)
+	_, isEvicted := t.evictedVersions[evictedKey{process: refused.session, isSession: true}]
+	t.updateBases(path, func(bases []base) []base {
+		for i := range bases {
+			b := &bases[i]
+			if b.isInheritedBy(refused) {
+				b.scope = emptyScope
+			}
+			// The repetition of a refused save may begin with a removal.
+			b.removal = min(b.removal, removedSameVersion)
+		}
+		// A hint that is inherited says that the session needs no evicted base of path.
+		if own := findBaseOf(bases, refused); isEvicted && (own == nil || own.isHint) {
+			takeBaseOf(&bases, refused).scope = sessionScope
+		}
+		return bases
+	})
+}
+
+// recordRefusedSource follows a refused rename of path by p. Only the process that has written the file is refused again.
+func (t *baseTable) recordRefusedSource(path string, p process) {
+	refused := t.getHolder(p)
+	t.updateBases(path, func(bases []base) []base {
+		for i := range bases {
+			if b := &bases[i]; b.holder != refused && b.holder.sharesSession(refused) {
+				b.origin = nil
+			}
+		}
+		return bases
+	})
+}
+
+// recordRemoval follows the removal of the file at path. The bases of readers remain, because the removal may be the first step of a save.
+// Those of a file that the remover or its parents have only written end, because other machines may use the same temporary name.
+func (t *baseTable) recordRemoval(path string, p process, removed stamp) {
+	remover := t.getHolder(p)
+	t.updateBases(path, func(bases []base) []base {
+		bases = markRemoved(bases, p, removed)
+		return slices.DeleteFunc(bases, func(b base) bool {
+			return !b.hasRead && b.removal != notRemoved && (b.isHint || remover.descendsFrom(b.holder.process) || !b.holder.mayBeRunning())
+		})
+	})
+}
+
+func markRemoved(bases []base, remover process, removed stamp) []base {
+	for i := range bases {
+		switch b := &bases[i]; {
+		case b.holder.process == remover:
+			b.removal = removedByHolder
+		case b.holder.userID != remover.userID:
+		case b.stamp == removed:
+			b.removal = removedSameVersion
+		default:
+			b.removal = removedLaterVersion
+		}
+	}
+	return bases
+}
+
+// renamePrefix follows the rename of a directory. A program may follow its files, or keep their old paths, so it has bases at both.
+func (t *baseTable) renamePrefix(source, target string, p process) {
+	renamer := t.getHolder(p)
+	t.updateDirectories(target, func(_ pathKey, bases []base) []base {
+		return slices.DeleteFunc(bases, func(b base) bool {
+			return b.removal != notRemoved && (b.holder == renamer || !b.holder.mayBeRunning())
+		})
+	})
+	t.updateDirectories(source, func(key pathKey, bases []base) []base {
+		key.directory = target + key.directory[len(source):]
+		t.updateKey(key, func(existing []base) []base {
+			for _, moved := range bases {
+				if moved.removal == notRemoved || findBaseOf(existing, moved.holder) == nil {
+					*takeBaseOf(&existing, moved.holder) = moved
+				}
+			}
+			return existing
+		})
+		for i := range bases {
+			// The mount does not know the versions of the moved files.
+			if b := &bases[i]; b.holder.userID == p.userID && b.removal == notRemoved {
+				b.removal = removedLaterVersion
+			}
+		}
+		return slices.DeleteFunc(bases, func(b base) bool { return !b.hasRead && (b.isHint || !b.holder.mayBeRunning()) })
+	})
 }

@@ -4,6 +4,8 @@ package mount
 
 import (
 	"fmt"
+	"log/slog"
+	"math"
 	"os"
 	"strings"
 	"testing"
@@ -11,31 +13,105 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
 )
 
-func TestScanOfAllFilesDoesNotEvictAnEditorsBase(t *testing.T) {
-	editor, scanner := process{id: os.Getpid()}, process{id: os.Getppid()}
-	editor.instance, scanner.instance = findInstance(editor.id), findInstance(scanner.id)
-	table, loaded := baseTable{paths: map[string]*pathBases{}}, stamp{1, 2}
-	table.recordRead("shot/cut.edl", editor, loaded)
-	for index := range 2 * maxBasePaths {
-		table.recordRead(fmt.Sprint(index), scanner, stamp{3, 4})
+func makeStoredEntry(version uint64) *entry {
+	return &entry{stamp: stamp{1, version}, version: version, fileVersion: version}
+}
+
+// addProcess adds a process of the session that leader leads. Its ID is above any that Linux assigns, so it has ended.
+func addProcess(table *baseTable, userID uint32, leader process, ancestors ...process) process {
+	const maxProcessID = 1 << 22
+	added := process{id: maxProcessID + 1 + len(table.holders), instance: 1, userID: userID}
+	lineage := append(append([]process{added}, ancestors...), leader)
+	table.holders[added] = &baseHolder{
+		process: added, lineage: lineage, sessionDepth: len(lineage), session: leader, minVersion: math.MaxUint64,
 	}
-	require.LessOrEqual(t, len(table.paths), maxBasePaths)
-	table.renamePrefix("shot/", "final/")
-	require.Equal(t, loaded, table.findBase("final/cut.edl", editor))
+	return added
+}
+
+func identifyProcess(id int) process { return process{id: id, instance: findInstance(id)} }
+
+func TestScanOfAllFilesDoesNotEvictAnEditorsBase(t *testing.T) {
+	editor, scanner := identifyProcess(os.Getpid()), identifyProcess(os.Getppid())
+	table, loaded, saved := makeBaseTable(), makeStoredEntry(2), makeStoredEntry(3)
+	table.maxCount = 2 * minSweptCount
+	table.recordRead("shot/cut.edl", editor, loaded)
+	for index := range 2 * table.maxCount {
+		table.recordRead(fmt.Sprint(index), scanner, loaded)
+		require.LessOrEqual(t, table.baseCount, table.maxCount)
+	}
+	table.renamePrefix("shot/", "final/", scanner)
+	require.Equal(t, loaded.stamp, table.findBase("final/cut.edl", editor, saved))
+
+	require.Zero(t, table.findOwnBase("0", scanner), "it is evicted")
+	require.Equal(t, loaded.stamp, table.findBase("0", scanner, loaded))
+	require.Equal(t, unknownBase, table.findBase("0", scanner, saved))
+	command := addProcess(&table, 0, table.holders[scanner].session)
+	require.Equal(t, unknownBase, table.findRemovalBase("0", command, saved))
+	table.recordConflict("0", command)
+	require.Zero(t, table.findRemovalBase("0", addProcess(&table, 0, table.holders[scanner].session), saved))
 }
 
 func TestSaveAdvancesOnlyItsUsersProcesses(t *testing.T) {
-	table, loaded, saved := baseTable{paths: map[string]*pathBases{}}, stamp{1, 2}, stamp{1, 3}
-	editor, child, colleague := process{id: 1}, process{id: 2}, process{id: 3, userID: 1000}
+	table, shell, loaded, saved := makeBaseTable(), identifyProcess(os.Getpid()), makeStoredEntry(2), makeStoredEntry(3)
+	editor, colleague := addProcess(&table, 0, shell), addProcess(&table, 1000, shell)
+	child := addProcess(&table, 0, shell, editor)
 	table.recordRead("file", editor, loaded)
 	table.recordRead("file", colleague, loaded)
-	require.Equal(t, loaded, table.findBase("file", child))
-	table.recordSave("file", child, saved)
-	require.Equal(t, saved, table.findBase("file", editor))
-	require.Equal(t, loaded, table.findBase("file", colleague))
-	require.Zero(t, table.findBase("file", process{id: 4}))
+	require.Equal(t, loaded.stamp, table.findBase("file", child, loaded))
+	table.recordSave("file", child, loaded.stamp, saved)
+	require.Equal(t, saved.stamp, table.findBase("file", editor, saved))
+	require.Equal(t, loaded.stamp, table.findBase("file", colleague, saved))
+	require.Zero(t, table.findBase("file", addProcess(&table, 0, shell), saved))
+}
+
+func TestSweepKeepsTheOldestReadOfARunningShell(t *testing.T) {
+	table, shell, endedShell := makeBaseTable(), identifyProcess(os.Getpid()), process{id: math.MaxInt32, instance: 1}
+	for version := range uint64(100) {
+		table.recordRead("file", addProcess(&table, 0, endedShell), makeStoredEntry(version+1))
+		table.recordRead("file", addProcess(&table, 0, shell), makeStoredEntry(version+2))
+	}
+	table.sweepBases()
+	require.Equal(t, 1, table.baseCount)
+	require.Equal(t, stamp{1, 2}, table.findBase("file", addProcess(&table, 0, shell), makeStoredEntry(101)))
+}
+
+func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
+	config, editor := &Config{CacheDirectory: t.TempDir(), Directory: "/mnt", Logger: slog.Default()}, identifyProcess(os.Getpid())
+	table := makeBaseTable()
+	table.loadLog(config, cluster.AllocationID{})
+	defer table.closeLog()
+	table.recordRead("loaded", editor, makeStoredEntry(2))
+	table.recordChange("temporary", editor, stamp{1, 3}, &creation{time.Unix(5, 0), 6})
+	table.recordRead("last", editor, makeStoredEntry(4))
+	records, err := os.ReadFile(table.log.path)
+	require.NoError(t, err)
+	for length := range records {
+		require.NoError(t, os.WriteFile(table.log.path, records[:length], 0o600))
+		restored := makeBaseTable()
+		restored.loadLog(config, cluster.AllocationID{})
+		restored.log.closeFile()
+		require.Zero(t, restored.findOwnBase("last", editor))
+		if length == len(records)-1 {
+			require.Equal(t, table.getBases("loaded"), restored.getBases("loaded"))
+			require.Equal(t, table.getBases("temporary"), restored.getBases("temporary"))
+		}
+	}
+}
+
+func TestHiddenThreadIsIdentified(t *testing.T) {
+	threadID := unix.Gettid()
+	described, status := describeHiddenThread(threadID), readThreadStatus(uint32(threadID))
+	if described == "" {
+		t.Skip("the kernel is older than Linux 6.13")
+	}
+	for _, field := range []string{"Tgid", "PPid", "NSsid"} {
+		require.Equal(t, strings.Fields(findStatusField(status, field))[0], findStatusField(described, field), field)
+	}
 }
 
 func TestConflictNamesAreValid(t *testing.T) {

@@ -118,7 +118,7 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 	var memorySize int
 	build := func(m *engine.Mutation) { n.addSave(m, prepared, replaced) }
 	apply := func(result *history.Result) {
-		n.applySave(result, prepared)
+		f.applySave(n, result, prepared)
 		memorySize = n.entry.content.GetMemorySize()
 		n.releaseSavedContent()
 	}
@@ -164,7 +164,7 @@ func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced 
 }
 
 // applySave ends the edit of n after its commit. The caller holds both locks.
-func (n *node) applySave(result *history.Result, prepared *content.Prepared) {
+func (f *fileSystem) applySave(n *node, result *history.Result, prepared *content.Prepared) {
 	e, previous := n.edit, n.entry
 	n.entry.applyContentResult(result)
 	n.entry.content = prepared.MakeVersion(n.volume.MakeSource(result.Version))
@@ -173,17 +173,9 @@ func (n *node) applySave(result *history.Result, prepared *content.Prepared) {
 		n.entry.appendBase = previous.appendBase
 		n.volume.bases.recordAppend(n.getPath(), e.saver, previous.stamp, n.entry.stamp)
 	} else {
-		n.volume.bases.recordSave(n.getPath(), e.saver, n.entry.stamp)
+		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, &n.entry)
 	}
-	// Handles share their writes, so each one that had the previous version has this one.
-	for _, h := range n.handles {
-		if h.base == previous.stamp || (h.hasWritten && !e.isAppend) {
-			h.base = n.entry.stamp
-		}
-		if h.unreadBase == previous.stamp || !e.isAppend {
-			h.unreadBase = stamp{}
-		}
-	}
+	f.advanceHandles(n, e, previous.stamp)
 	if e.appendTimer != nil {
 		e.appendTimer.Stop()
 	}

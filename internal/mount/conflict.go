@@ -86,7 +86,7 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 	}
 	f.runLocked(func() {
 		n.failure = errConflict
-		n.volume.bases.recordConflict(conflictPath)
+		n.volume.bases.recordConflict(conflictPath, getSender(ctx))
 	})
 	f.reportConflict(n.volume, conflictPath, copyName)
 	return nil
@@ -108,8 +108,8 @@ func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, 
 }
 
 // refuseNameChange ends a rename or an unlink that would discard an unseen version of conflictPath.
-func (f *fileSystem) refuseNameChange(v *volume, conflictPath, copyName string) error {
-	f.runLocked(func() { v.bases.recordConflict(conflictPath) })
+func (f *fileSystem) refuseNameChange(v *volume, sender process, conflictPath, copyName string) error {
+	f.runLocked(func() { v.bases.recordConflict(conflictPath, sender) })
 	f.reportConflict(v, conflictPath, copyName)
 	return errConflict
 }

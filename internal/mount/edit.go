@@ -42,6 +42,8 @@ type edit struct {
 	attributes attributeChanges
 	// saver is the process that made the last change.
 	saver process
+	// owner, unless nil, is the handle of the last change that was neither an append nor a mapped write.
+	owner *fileHandle
 	// writers has the IDs of the processes whose close saves the edit. A process may change its user before the close.
 	writers map[int]bool
 	appendState
@@ -71,8 +73,8 @@ type modification struct {
 	isAppend bool
 	// writer is nil if a close must not save the change.
 	writer *process
-	// beginsSave marks the truncation by an open that the kernel can still repeat.
-	beginsSave bool
+	// isOpening marks the truncation by an open, and beginsSave one that the kernel can still repeat.
+	isOpening, beginsSave bool
 }
 
 func truncateTo(size int64) func(context.Context, *edit) error {
@@ -99,8 +101,13 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 	}
 	defer n.releaseLock()
 	var err error
+	var isCoordinated bool
 	f.runLocked(func() {
+		// The kernel writes the pages of a mapping through any handle.
+		isCoordinated = change.writer == nil && !change.isOpening || h.isCoordinated()
 		switch {
+		case h.isRefused:
+			err = errConflict
 		case h.isFenced:
 			err = engine.ErrLockLost
 		case h.hasLostAppends:
@@ -111,6 +118,10 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 			// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
 			n.detachFromParent()
 			err = errOutdatedNode
+		case !change.isAppend && !isCoordinated && n.isEditedByOtherUser(h.opener.userID):
+			// The handles of a node share its pages and its size, so this one cannot have an edit of its own.
+			err, h.isRefused = errConflict, true
+			go f.reportConflict(n.volume, n.getPath(), "")
 		}
 	})
 	if err != nil {
@@ -127,14 +138,15 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 	} else if h.isClosed {
 		n.volume.lateSaves[h] = e.modTime.Add(mappingReleaseTimeout)
 	}
-	if h.unreadBase != (stamp{}) && h.unreadBase != n.entry.stamp && !change.isAppend && n.isContentReplaced() {
-		h.base, h.unreadBase, e.isOutdated = h.unreadBase, stamp{}, true
-		n.volume.bases.setBase(n.getPath(), h.opener, h.base)
+	if h.changedEdit != e {
+		h.changedEdit = e
+		n.volume.bases.recordChange(n.getPath(), h.opener, n.entry.stamp, h.opened)
 	}
 	if !change.isAppend {
-		// The opener may have read the version through another handle since.
-		hasSeen := h.base == n.entry.stamp || n.volume.bases.findOwnBase(n.getPath(), h.opener) == n.entry.stamp
-		e.isAppend, e.isOutdated = false, e.isOutdated || !hasSeen
+		e.isAppend, e.isOutdated = false, e.isOutdated || !h.hasSeenVersion(isCoordinated)
+		if change.writer != nil {
+			e.owner, n.writerLockedIDs = h, h.listLockedFileIDs()
+		}
 	} else {
 		f.scheduleAppends(n, e)
 	}
@@ -147,7 +159,8 @@ func (n *node) hasOtherWriter(userID uint32) bool {
 	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWritable && h.opener.userID != userID })
 }
 
-// isContentReplaced reports whether the edit of n keeps no byte of the stored version. The caller holds both locks.
-func (n *node) isContentReplaced() bool {
-	return n.edit.size == 0 || (n.entry.size > 0 && !n.edit.draft.HasUnwrittenRange())
+// isEditedByOtherUser reports whether n has unsaved bytes that belong to a user other than userID. The caller holds the mutex.
+func (n *node) isEditedByOtherUser(userID uint32) bool {
+	e := n.edit
+	return e != nil && e.size > 0 && e.owner != nil && e.owner.opener.userID != userID
 }

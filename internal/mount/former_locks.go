@@ -68,9 +68,7 @@ type formerLock struct {
 // loadLockRecords returns the records of the mount point whose holders still run, and deletes the others.
 func loadLockRecords(config *Config) (records lockRecords, _ error) {
 	records.directory = filepath.Join(config.CacheDirectory, lockDirectoryName, fmt.Sprintf("%016x", xxh3.HashString(config.Directory)))
-	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without these, the instances still tell most processes apart.
-	namespace, _ := os.Readlink("/proc/self/ns/pid")
-	records.processSpace = string(bootID) + namespace
+	records.processSpace = readProcessSpace()
 	paths, err := os.ReadDir(records.directory)
 	if len(paths) == 0 {
 		if errors.Is(err, fs.ErrNotExist) {

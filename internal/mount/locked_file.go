@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -193,8 +192,7 @@ func (f *fileSystem) expireReplacedName(n *node, current *entry) {
 
 // adoptLockedVersion counts the lock as another open of h. The caller holds both locks of n.
 func (n *node) adoptLockedVersion(current *entry, h *fileHandle) {
-	bases, path := &n.volume.bases, n.getPath()
-	ownBase := bases.findOwnBase(path, h.opener)
+	ownBase := n.volume.bases.findOwnBase(n.getPath(), h.opener)
 	switch e := n.edit; {
 	case current.stamp == n.entry.stamp:
 	case e == nil || e.isAppend:
@@ -206,10 +204,8 @@ func (n *node) adoptLockedVersion(current *entry, h *fileHandle) {
 		return
 	}
 	if h.isReadable {
-		h.unreadBase, h.base = cmp.Or(h.unreadBase, ownBase), current.stamp
-		bases.recordRead(path, h.opener, current.stamp)
-		// Only a read that reaches the mount clears unreadBase.
-		n.hasOutdatedPages = n.hasOutdatedPages || (h.unreadBase != stamp{} && h.unreadBase != current.stamp)
+		h.recordReadAccess()
+		n.hasOutdatedPages = n.hasOutdatedPages || h.isUnread
 	} else if ownBase == (stamp{}) {
 		h.base = current.stamp
 	}

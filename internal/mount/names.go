@@ -91,7 +91,9 @@ func (f *fileSystem) commitNewEntry(ctx context.Context, parent *node, name stri
 		m.AddContent(history.Change{Kind: history.ChangePut, Path: path + created.suffix, FileID: created.fileID}, &body)
 	}, func(result *history.Result) {
 		created.applyContentResult(result)
-		parent.volume.bases.recordCreation(parent.getPath()+name+created.suffix, creator)
+		if created.fileType.IsRegular() {
+			parent.volume.bases.recordCreation(parent.getPath()+name, creator, created)
+		}
 	})
 	if isNameTaken(err) {
 		return syscall.EEXIST
@@ -221,12 +223,12 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 		err := f.commitInDirectories(ctx, []*node{parent}, sharedWeight, func(m *engine.Mutation) {
 			var base stamp
 			if path = n.getPath(); checksBase {
-				base = v.bases.findRemovalBase(path, sender)
+				base = v.bases.findRemovalBase(path, sender, &n.entry)
 			}
 			m.AddCondition(base.makeCondition(path))
 			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})
 		}, func(result *history.Result) {
-			v.bases.recordRemoval(path, sender)
+			v.bases.recordRemoval(path, sender, n.entry.stamp)
 			n.markRemoved(result)
 		})
 		if errors.Is(err, engine.ErrPathAbsent) {
@@ -238,7 +240,7 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 		if state, err := v.ReadState(ctx); err != nil {
 			return err
 		} else if !state.Settings.LastWriterWins {
-			return f.refuseNameChange(v, path, "")
+			return f.refuseNameChange(v, sender, path, "")
 		}
 	}
 }

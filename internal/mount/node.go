@@ -48,13 +48,14 @@ type node struct {
 	hasAdoptedVersion, hasOutdatedSize bool
 	// failure is reported to every handle that has written, from then on.
 	failure error
+	// writerLockedIDs are the files that the last writer had locked.
+	writerLockedIDs []uint64
 	// copiedStamp is the content that a refused rename has kept as a conflict copy.
 	copiedStamp stamp
 }
 
 // creation is the open with which a save by rename begins.
 type creation struct {
-	creator   process
 	startedAt time.Time
 	// minVersion was decided before the open returned.
 	minVersion uint64

@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -26,11 +25,7 @@ type fileHandle struct {
 
 	// fileSystem.mutex guards the fields below.
 
-	// base is the version that a write through the handle may replace.
-	base stamp
-	// unreadBase, unless zero, was the opener's base before an open for reading and writing that has not read yet.
-	// Some editors save through such a handle, so it applies if they replace all of the content.
-	unreadBase stamp
+	handleBase
 	hasWritten bool
 	flockType  uint32
 	// isUnrefreshed means that the last lock did not find the file under its name. It may have other content under a new one.
@@ -84,10 +79,7 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		}
 		h = f.addHandle(n, opener, flags, out)
 		f.bypassOutdatedCache(h, out)
-		// A reader of an edit that will conflict does not see the stored version.
-		if isRead && n.entry.isStored() && (n.edit == nil || !n.edit.isOutdated) {
-			h.unreadBase, h.base = h.base, n.entry.stamp
-			n.volume.bases.recordRead(n.getPath(), opener, n.entry.stamp)
+		if isRead && n.entry.isStored() {
 			f.recordFrameOpen(n)
 		}
 		return nil
@@ -96,7 +88,7 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		f.bindHandle(h, opener)
 	}
 	if err == nil && flags&syscall.O_TRUNC != 0 {
-		if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0), beginsSave: !refused.isRepeatedBy(n)}); err != nil {
+		if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0), isOpening: true, beginsSave: !refused.isRepeatedBy(n)}); err != nil {
 			f.releaseHandle(n, out.Fh)
 		}
 	}
@@ -106,23 +98,16 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 	return err
 }
 
-// makeHandle needs the mutex.
-func makeHandle(n *node, opener process) *fileHandle {
-	h := &fileHandle{node: n, opener: opener, base: n.entry.stamp}
-	if n.entry.isStored() {
-		h.base = cmp.Or(n.volume.bases.findBase(n.getPath(), opener), h.base)
-	}
-	return h
-}
-
 // addHandle needs the mutex.
 func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.OpenOut) *fileHandle {
-	h := makeHandle(n, opener)
+	h := &fileHandle{node: n, opener: opener, handleBase: makeHandleBase(n, opener, &creation{time.Now(), n.entry.version})}
 	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
 	f.lastID++
 	out.Fh, f.fileHandles[f.lastID], n.handles = f.lastID, h, append(n.handles, h)
-	// Without cached pages, the mount learns whether the opener reads the version that it has not seen.
-	if !h.isWritable || h.base == n.entry.stamp {
+	if h.isReadable && flags&syscall.O_TRUNC == 0 {
+		h.recordReadAccess()
+	}
+	if !h.isUnread {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	// Direct writes save a copy. They ignore O_SYNC, and update other handles' pages only since Linux 6.6, which has this capability.
@@ -174,9 +159,10 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		defer f.mutex.Unlock()
 		parent.recordNameChange()
 		n := f.addNode(parent.volume, parent, name, created)
-		n.creation = &creation{opener, startedAt, max(created.version, parent.lookupVersion)}
+		n.creation = &creation{startedAt, max(created.version, parent.lookupVersion)}
+		n.volume.bases.recordChange(n.getPath(), opener, created.stamp, n.creation)
 		if in.Flags&syscall.O_EXCL != 0 {
-			n.volume.bases.recordSave(n.getPath(), opener, created.stamp)
+			n.volume.bases.recordSave(n.getPath(), opener, created.stamp, &created)
 		} else if !created.isStored() {
 			f.beginEdit(n, opener)
 		}

@@ -3,6 +3,8 @@
 package mount
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"strconv"
@@ -106,12 +108,38 @@ func hasInterruptingSignal(threadID uint32, signals uint64) bool {
 
 // readThreadStatus returns an empty string if the thread is not visible.
 func readThreadStatus(threadID uint32) string {
-	status, _ := os.ReadFile("/proc/" + strconv.Itoa(int(threadID)) + "/status")
+	status, err := os.ReadFile("/proc/" + strconv.Itoa(int(threadID)) + "/status")
+	if err != nil && threadID != 0 {
+		return describeHiddenThread(int(threadID))
+	}
 	return string(status)
+}
+
+// describeHiddenThread returns the fields of a status that identify a thread which /proc hides, as with hidepid. It needs Linux 6.13.
+func describeHiddenThread(threadID int) string {
+	const threadFlag = unix.O_EXCL // PIDFD_THREAD
+	descriptor, err := unix.PidfdOpen(threadID, threadFlag)
+	if err != nil {
+		return ""
+	}
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_PID}
+	infoErr := unix.IoctlPidfdInfo(descriptor, &info)
+	sessionID, err := unix.Getsid(threadID)
+	if errors.Join(infoErr, err, unix.Close(descriptor)) != nil {
+		return ""
+	}
+	return fmt.Sprintf("\nTgid:\t%d\nPPid:\t%d\nNSsid:\t%d\n", info.Tgid, info.Ppid, sessionID)
 }
 
 func findStatusField(status, name string) string {
 	_, remainder, _ := strings.Cut(status, "\n"+name+":\t")
 	value, _, _ := strings.Cut(remainder, "\n")
 	return value
+}
+
+// readProcessSpace identifies the boot and the PID namespace in which process IDs are valid.
+func readProcessSpace() string {
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without these, the instances still tell most processes apart.
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	return string(bootID) + namespace
 }

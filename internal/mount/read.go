@@ -47,7 +47,9 @@ func (f *fileSystem) readFile(ctx context.Context, n *node, h *fileHandle, buffe
 		var version *content.Version
 		var hasEdit, isFenced, isUnrefreshed bool
 		f.runLocked(func() {
-			version, hasEdit, isFenced, isUnrefreshed, h.unreadBase = n.entry.content, n.edit != nil, h.isFenced, h.isUnrefreshed, stamp{}
+			if version, hasEdit, isFenced, isUnrefreshed = n.entry.content, n.edit != nil, h.isFenced, h.isUnrefreshed; !isUnrefreshed {
+				n.recordPageRead(h)
+			}
 		})
 		if isUnrefreshed {
 			return nil, syscall.ESTALE

@@ -12,6 +12,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/posixattr"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -78,7 +79,8 @@ func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
 	return f.saveFile(ctx, r.source, nil, writer)
 }
 
-// checkTarget refuses to replace a file that was saved after the sender created the source, as the close of a save in place would.
+// checkTarget refuses to replace a file that was saved after the sender's session began to write the source,
+// as the close of a save in place would.
 // Otherwise it sets r.replaced. It first uses the kernel's lookup, and reads the name if it is called again.
 func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	v, found := r.source.volume, entry{}
@@ -94,9 +96,9 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 		if r.replaced == nil && r.target != nil {
 			found = r.target.entry
 		}
-		opened, path = r.source.creation, r.newParent.getPath()+r.newName
-		isChecked = r.mayReplace && opened != nil && opened.creator == r.sender && v.bases.findBase(path, r.sender) == stamp{}
-		isSeen = v.bases.isSeenByUser(path, r.sender.userID, found.stamp)
+		opened, path = v.bases.findOrigin(r.source.getPath(), r.sender, r.source.entry.stamp), r.newParent.getPath()+r.newName
+		isChecked = r.mayReplace && opened != nil && v.bases.findBase(path, r.sender, &found) == stamp{}
+		isSeen = v.bases.isSavedByUser(path, r.sender.userID, found.stamp)
 	})
 	if r.replaced = nil; !isChecked || !found.fileType.IsRegular() {
 		return nil
@@ -111,6 +113,12 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	})
 	if err != nil || found.fileVersion <= version {
 		return err
+	}
+	// A change of the attributes advances fileVersion too. If the earlier version cannot be read, the target counts as saved.
+	query := history.Query{Kind: history.QueryFile, Path: path, AtVersion: true, Version: max(version, opened.minVersion), HasRange: true}
+	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
+	if err == nil && result.Answer.File != nil && makeEntry(path, result.Answer.File).stamp == found.stamp {
+		return nil
 	}
 	return f.resolveRenameConflict(ctx, r, path, true)
 }
@@ -176,19 +184,20 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 		if copyName, err = f.keepRenamedFile(ctx, r.source, r.newParent, r.newName); err != nil {
 			return err
 		}
+		f.runLocked(func() { r.source.volume.bases.recordRefusedSource(r.source.getPath(), r.sender) })
 	}
-	return f.refuseNameChange(r.source.volume, conflictPath, copyName)
+	return f.refuseNameChange(r.source.volume, r.sender, conflictPath, copyName)
 }
 
 func (r *rename) addFileRename(m *engine.Mutation) {
 	bases, sourcePath, targetPath := &r.source.volume.bases, r.source.getPath(), r.newParent.getPath()+r.newName
-	if base := bases.findRemovalBase(sourcePath, r.sender); r.checksBases && base != (stamp{}) {
+	if base := bases.findRemovalBase(sourcePath, r.sender, &r.source.entry); r.checksBases && base != (stamp{}) {
 		m.AddCondition(base.makeCondition(sourcePath))
 	}
 	m.AddCondition(stamp{fileID: r.source.entry.fileID}.makeCondition(sourcePath))
 	if r.mayReplace {
 		m.AddCondition(history.Condition{Kind: history.ConditionPrefixAbsent, Path: targetPath + "/"})
-		base := bases.findBase(targetPath, r.sender)
+		base := bases.findBase(targetPath, r.sender, r.getTargetEntry())
 		if r.replaced != nil {
 			base = r.replaced.stamp
 		}
@@ -209,6 +218,18 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 	m.AddChange(history.Change{Kind: history.ChangeRename, Source: sourcePath, Path: targetPath + r.source.entry.suffix})
 	if inherited := r.findInheritedAttributes(); len(inherited) > 0 {
 		m.AddChange(inherited.makeChange(targetPath))
+	}
+}
+
+// getTargetEntry returns what the mount has last found under the new name. The caller holds the mutex.
+func (r *rename) getTargetEntry() *entry {
+	switch {
+	case r.replaced != nil:
+		return r.replaced
+	case r.target != nil && !r.isTargetDeleted:
+		return &r.target.entry
+	default:
+		return new(entry)
 	}
 }
 
@@ -236,8 +257,7 @@ func (r *rename) findInheritedAttributes() attributeChanges {
 }
 
 func (r *rename) applyFileRename(result *history.Result) {
-	source, bases := r.source, &r.source.volume.bases
-	bases.recordRemoval(source.getPath(), r.sender)
+	source, sourcePath, replaced := r.source, r.source.getPath(), r.getTargetEntry().stamp
 	source.entry.attributes = r.findInheritedAttributes().applyTo(source.entry.attributes)
 	if r.target != nil {
 		// Another user's writes to the replaced file become a conflict copy.
@@ -246,7 +266,7 @@ func (r *rename) applyFileRename(result *history.Result) {
 	r.moveSource(result)
 	source.creation = nil
 	if source.fileType.IsRegular() {
-		bases.recordSave(source.getPath(), r.sender, source.entry.stamp)
+		source.volume.bases.recordRename(sourcePath, source.getPath(), r.sender, replaced, &source.entry)
 	}
 }
 
@@ -282,7 +302,7 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 		m.AddChange(history.Change{Kind: history.ChangeRenamePrefix, Source: sourcePath, Path: targetPath + "/"})
 	}, func(result *history.Result) {
 		r.moveSource(result)
-		r.source.volume.bases.renamePrefix(sourcePath, targetPath+"/")
+		r.source.volume.bases.renamePrefix(sourcePath, targetPath+"/", r.sender)
 	})
 	switch {
 	case errors.Is(err, engine.ErrPathAbsent):

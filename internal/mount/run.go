@@ -68,6 +68,11 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 	err = errors.Join(err, f.finishEdits(cancel))
 	cancel()
 	f.releaseAllLocks()
+	f.runLocked(func() {
+		for _, v := range f.volumes {
+			v.bases.closeLog()
+		}
+	})
 	return err
 }
 

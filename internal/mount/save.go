@@ -39,6 +39,10 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 	needsSave := func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
+		if h != nil && h.isRefused {
+			failure = errConflict
+			return false
+		}
 		if h != nil && h.hasWritten {
 			failure = n.failure
 		}

@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -72,7 +71,11 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 	}
 	f.lockRecords.addFormerLocks(v)
 	f.runLocked(func() {
-		v = cmp.Or(f.volumes[allocation.ID], v)
+		if known := f.volumes[allocation.ID]; known != nil {
+			v = known
+		} else if !f.config.IsReadOnly {
+			v.bases.loadLog(&f.config, allocation.ID)
+		}
 		f.volumes[allocation.ID] = v
 	})
 	_ = v.checkWriteGrant(ctx) // It records a success, so that no save waits for a controller.
@@ -83,7 +86,7 @@ func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, i
 	return &volume{
 		Store:  content.Store{Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache},
 		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{},
-		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: baseTable{paths: map[string]*pathBases{}},
+		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: makeBaseTable(),
 		inodeOwnerIDs: map[uint64]uint64{}, directoryTimes: directoryTimes{changes: map[uint64]nameChange{}, startedAt: f.startedAt},
 		shownIDs: map[uint64]shownID{}, lateSaves: map[*fileHandle]time.Time{},
 	}

@@ -27,6 +27,7 @@ func TestPrivilegedSetups(t *testing.T) {
 	requireRoot(t)
 	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
 		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba, "EvictedAllocation": testEvictedAllocation,
+		"EditOfOneUser": testEditOfOneUser, "SaveByAnotherUser": testSaveByAnotherUser,
 	})
 }
 

@@ -1,0 +1,228 @@
+//go:build linux
+
+package mount
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+const (
+	// baseDirectoryName includes the version of the records, so that another release ignores them.
+	baseDirectoryName = "bases-1"
+	// logRetryInterval is the time between the attempts to rewrite a log after a failure.
+	logRetryInterval = 10 * time.Second
+)
+
+// baseLog keeps a baseTable in the cache directory, because editors outlive a restart of the mount.
+// It needs no sync, because none outlives a crash of the machine. A nil log keeps nothing.
+//
+// The file has a logHeader, and then a pathRecord for each change. Each begins with its length.
+type baseLog struct {
+	path, processSpace string
+	logger             *slog.Logger
+	// file is nil after a failure, which was at failedAt.
+	file     *os.File
+	failedAt time.Time
+	// baseCount includes the bases in outdated records.
+	baseCount int
+}
+
+type logHeader struct {
+	processSpace string
+	evictions    []eviction
+}
+
+type eviction struct {
+	key     evictedKey
+	version uint64
+}
+
+// pathRecord replaces the earlier records of its key.
+type pathRecord struct {
+	key   pathKey
+	bases []base
+}
+
+// loadLog adds the bases that the previous mount of the same directory and allocation has left, and logs all later changes.
+func (t *baseTable) loadLog(config *Config, id cluster.AllocationID) {
+	name := fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(config.Directory, "\x00", id)))
+	path := filepath.Join(config.CacheDirectory, baseDirectoryName, name)
+	t.log = &baseLog{path: path, processSpace: readProcessSpace(), logger: config.Logger}
+	records, err := os.ReadFile(t.log.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		config.Logger.Error("the bases of the previous mount cannot be read; reload open files before saving them", "error", err)
+	}
+	var header logHeader
+	if takeRecord(&records, &header) && header.processSpace == t.log.processSpace {
+		for _, evicted := range header.evictions {
+			t.evictedVersions[evicted.key] = evicted.version
+		}
+		// The call that an incomplete last record belongs to has not returned.
+		for record := new(pathRecord); takeRecord(&records, record); record = new(pathRecord) {
+			for i := range record.bases {
+				b := &record.bases[i]
+				if known := t.holders[b.holder.process]; known != nil {
+					known.minVersion, b.holder = min(known.minVersion, b.holder.minVersion), known
+				}
+				t.holders[b.holder.process] = b.holder
+			}
+			t.setBases(record.key, record.bases)
+		}
+	}
+	t.sweepBases()
+}
+
+// closeLog runs when the mount stops. It deletes a log that no process can use.
+func (t *baseTable) closeLog() {
+	if t.log == nil {
+		return
+	}
+	if t.sweepBases(); t.baseCount == 0 && len(t.evictedVersions) == 0 {
+		_ = os.Remove(t.log.path) // The next mount can read it too.
+	}
+	t.log.closeFile()
+	t.log = nil
+}
+
+func takeRecord(records *[]byte, value codec.Value) (isComplete bool) {
+	length, headerSize := binary.Uvarint(*records)
+	if headerSize <= 0 || length > uint64(len(*records)-headerSize) {
+		return false
+	}
+	record := (*records)[headerSize:][:length]
+	*records = (*records)[headerSize+len(record):]
+	return codec.Decode(record, value) == nil
+}
+
+func encodeRecord(value codec.Value) []byte {
+	record := codec.Encode(value)
+	return append(binary.AppendUvarint(nil, uint64(len(record))), record...)
+}
+
+func (l *baseLog) appendRecord(key pathKey, bases []base) {
+	if l == nil || l.file == nil {
+		return
+	}
+	l.baseCount += max(len(bases), 1)
+	if _, err := l.file.Write(encodeRecord(&pathRecord{key, bases})); err != nil {
+		l.recordFailure(err)
+	}
+}
+
+func (l *baseLog) needsRewrite(baseCount int) bool {
+	if l != nil && l.file == nil {
+		return time.Since(l.failedAt) > logRetryInterval
+	}
+	return l != nil && l.baseCount > 4*max(baseCount, minSweptCount)
+}
+
+func (l *baseLog) rewriteLog(t *baseTable) {
+	if l == nil {
+		return
+	}
+	_ = os.MkdirAll(filepath.Dir(l.path), 0o700) // The creation reports its failure.
+	file, err := os.OpenFile(l.path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		l.recordFailure(err)
+		return
+	}
+	l.closeFile()
+	l.file, l.baseCount = file, t.baseCount
+	header, writer := logHeader{processSpace: l.processSpace}, bufio.NewWriter(file)
+	for key, version := range t.evictedVersions {
+		header.evictions = append(header.evictions, eviction{key, version})
+	}
+	_, _ = writer.Write(encodeRecord(&header)) // Flush returns the first error.
+	for directory, names := range t.directories {
+		for nameHash, bases := range names {
+			_, _ = writer.Write(encodeRecord(&pathRecord{pathKey{directory, nameHash}, bases}))
+		}
+	}
+	if err = writer.Flush(); err == nil {
+		err = os.Rename(file.Name(), l.path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // The next rewrite replaces it.
+		l.recordFailure(err)
+	}
+}
+
+// recordFailure lets the mount continue, because the table in memory is complete.
+func (l *baseLog) recordFailure(err error) {
+	if l.failedAt.IsZero() {
+		l.logger.Error("the cache directory takes no bases, so a restart of the mount can hide a conflict", "error", err)
+	}
+	l.closeFile()
+	l.failedAt = time.Now()
+}
+
+func (l *baseLog) closeFile() {
+	if l.file != nil {
+		_ = l.file.Close() // Each write has reported its error.
+		l.file = nil
+	}
+}
+
+// Code implements codec.Value.
+func (h *logHeader) Code(c *codec.Codec) {
+	c.String(&h.processSpace)
+	codec.Slice(c, &h.evictions, func(evicted *eviction, c *codec.Codec) {
+		codeProcess(&evicted.key.process, c)
+		c.Bool(&evicted.key.isSession)
+		codec.Uint(c, &evicted.version)
+	})
+}
+
+// Code implements codec.Value.
+func (r *pathRecord) Code(c *codec.Codec) {
+	c.String(&r.key.directory)
+	c.Fixed64(&r.key.nameHash)
+	codec.Slice(c, &r.bases, codeBase)
+}
+
+func codeBase(b *base, c *codec.Codec) {
+	if c.IsDecoding() {
+		b.holder = new(baseHolder)
+	}
+	codeProcess(&b.holder.process, c)
+	codeProcess(&b.holder.session, c)
+	codec.Slice(c, &b.holder.lineage, codeProcess)
+	codec.Int(c, &b.holder.sessionDepth)
+	codec.Uint(c, &b.holder.minVersion)
+	codec.Uint(c, &b.stamp.fileID)
+	codec.Uint(c, &b.stamp.contentVersion)
+	codec.Optional(c, &b.origin, func(origin *creation, c *codec.Codec) {
+		startedAt := origin.startedAt.UnixNano()
+		if codec.Int(c, &startedAt); c.IsDecoding() {
+			origin.startedAt = time.Unix(0, startedAt)
+		}
+		codec.Uint(c, &origin.minVersion)
+	})
+	codec.Int(c, &b.scope)
+	codec.Uint(c, &b.removal)
+	c.Bool(&b.isHint)
+	c.Bool(&b.hasRead)
+	c.Bool(&b.isSaver)
+	if depth := b.holder.sessionDepth; depth < 1 || depth > len(b.holder.lineage) || b.scope < sessionScope || int(b.scope) > depth {
+		c.Fail("base has scope %d, session depth %d and %d relatives", b.scope, depth, len(b.holder.lineage))
+	}
+}
+
+func codeProcess(p *process, c *codec.Codec) {
+	codec.Int(c, &p.id)
+	codec.Uint(c, &p.instance)
+	codec.Uint(c, &p.userID)
+}

@@ -1,0 +1,137 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"slices"
+)
+
+// handleBase says which version of its node a handle may replace. fileSystem.mutex guards it.
+type handleBase struct {
+	// base is the version that a write through the handle may replace.
+	base stamp
+	// opened is when the handle was opened.
+	opened *creation
+	// isUnread means that the opener has an earlier base than that of the handle, and has read nothing since the open or the last lock.
+	// The kernel then has no pages of the file, so the first read reaches the mount.
+	isUnread bool
+	// isSuperseded means that another user of the mount has saved the file since base.
+	isSuperseded bool
+	// changedEdit is the last edit that the handle has changed.
+	changedEdit *edit
+	// isRefused means that a change was refused because of another user's edit. So are all later ones, or the file would have a gap.
+	isRefused bool
+}
+
+// makeHandleBase needs the mutex.
+func makeHandleBase(n *node, opener process, opened *creation) handleBase {
+	found := handleBase{base: n.entry.stamp, opened: opened}
+	if n.entry.isStored() {
+		found.base = cmp.Or(n.volume.bases.findBase(n.getPath(), opener, &n.entry), found.base)
+	}
+	return found
+}
+
+// recordReadAccess follows an open or a lock with which h may read. That counts as a read at once, unless it would replace an earlier base.
+// The caller holds the mutex, and must drop the kernel's pages if h.isUnread is then set.
+func (h *fileHandle) recordReadAccess() {
+	n := h.node
+	// A reader of an edit that will conflict does not see the stored version.
+	if !n.entry.isStored() || n.edit != nil && n.edit.isOutdated {
+		return
+	}
+	earlier := n.volume.bases.findOwnBase(n.getPath(), h.opener)
+	if h.isWritable {
+		earlier = n.volume.bases.findBase(n.getPath(), h.opener, &n.entry)
+	}
+	// No read of an empty file reaches the mount.
+	if h.base, h.isUnread, h.isSuperseded = n.entry.stamp, true, false; earlier == (stamp{}) || earlier == h.base || n.entry.size == 0 {
+		h.recordRead()
+	}
+}
+
+func (h *fileHandle) recordRead() {
+	n := h.node
+	h.base, h.isUnread, h.isSuperseded = n.entry.stamp, false, false
+	n.volume.bases.recordRead(n.getPath(), h.opener, &n.entry)
+}
+
+// recordPageRead follows a read request through reader. Its pages serve all handles of the node, and the mount does not learn which.
+// So it counts for those of the same process, and for those that were opened or locked only to read.
+// The caller holds the mutex.
+func (n *node) recordPageRead(reader *fileHandle) {
+	if n.edit != nil && n.edit.isOutdated {
+		return
+	}
+	for _, h := range n.handles {
+		if h.isUnread && (h.opener == reader.opener || !h.isWritable || h.hasReadLock()) {
+			h.recordRead()
+		}
+	}
+}
+
+// hasSeenVersion reports whether the change that h has just made to the edit of its node may replace the stored version.
+// The caller holds both locks.
+func (h *fileHandle) hasSeenVersion(isCoordinated bool) bool {
+	switch n := h.node; {
+	case n.volume.bases.findOwnBase(n.getPath(), h.opener) == n.entry.stamp, h.isSuperseded && isCoordinated:
+		return true
+	default:
+		// Some editors save through a handle that could read, but does not.
+		return h.base == n.entry.stamp && (!h.isUnread || !n.isContentReplaced())
+	}
+}
+
+// isContentReplaced reports whether the edit of n keeps no byte of the stored version. The caller holds both locks.
+func (n *node) isContentReplaced() bool {
+	return n.edit.size == 0 || (n.entry.size > 0 && !n.edit.draft.HasUnwrittenRange())
+}
+
+// advanceHandles follows the save of e, which has replaced previous. The caller holds both locks.
+func (f *fileSystem) advanceHandles(n *node, e *edit, previous stamp) {
+	var hasSupersededReader bool
+	for _, h := range n.handles {
+		switch {
+		case h.changedEdit == e && !e.isAppend:
+			h.base, h.isUnread, h.isSuperseded = n.entry.stamp, false, false
+		case h.opener.userID != e.saver.userID:
+			h.isUnread, h.isSuperseded = h.isReadable && h.isWritable, h.isSuperseded || h.base == previous
+			hasSupersededReader = hasSupersededReader || h.isUnread
+		case h.base == previous:
+			// A user's handles share their writes.
+			h.base = n.entry.stamp
+		}
+		h.changedEdit = nil
+	}
+	if hasSupersededReader {
+		go f.invalidatePages(n)
+	}
+}
+
+// listLockedFileIDs returns the files on which the opener of h holds a lock. The caller holds the mutex.
+func (h *fileHandle) listLockedFileIDs() (fileIDs []uint64) {
+	for _, l := range h.node.volume.locks {
+		if _, isHeld := l.GetCondition(); isHeld && l.holder.isCaller(h.opener) {
+			fileIDs = append(fileIDs, l.key.fileID)
+		}
+	}
+	return fileIDs
+}
+
+// hasReadLock reports whether the opener of h has only a shared lock on its file. The caller holds the mutex.
+func (h *fileHandle) hasReadLock() bool {
+	for _, l := range h.node.volume.locks {
+		if l.key.fileID == h.node.entry.fileID && !l.wasExclusive && l.holder.isCaller(h.opener) {
+			return true
+		}
+	}
+	return false
+}
+
+// isCoordinated reports whether h locks a file that the last writer of its node had locked, as the users of a database do.
+// The caller holds the mutex.
+func (h *fileHandle) isCoordinated() bool {
+	lockedIDs := h.node.writerLockedIDs
+	return len(lockedIDs) > 0 && slices.ContainsFunc(h.listLockedFileIDs(), func(id uint64) bool { return slices.Contains(lockedIDs, id) })
+}
