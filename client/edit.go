@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -23,6 +24,8 @@ const (
 	// maxWriteSize is the most that an Edit takes before it waits for its uploads.
 	maxWriteSize = 1 << 20
 )
+
+var errOtherAttributes = fmt.Errorf("%w: its attributes have changed", ErrConcurrentWrite)
 
 // Edit changes ranges of an existing file, and uploads only those, in bounded memory. The changes appear atomically at Commit.
 // The file keeps its ID and its attributes. An Edit must end with Commit or Abort, and is not safe for concurrent use.
@@ -134,8 +137,33 @@ func (e *Edit) Abort() {
 // edit began, even with last-writer-wins, because ranges of two saves are never mixed.
 func (e *Edit) Commit(condition Condition) (WriteResult, error) {
 	defer e.Abort()
-	result, err := e.commitDraft(condition, false)
-	return result, e.wrapError(err)
+	for {
+		if err := e.checkStartTime(condition); err != nil {
+			return WriteResult{}, e.wrapError(err)
+		}
+		result, err := e.commitDraft(condition, false)
+		if !errors.Is(err, errOtherAttributes) {
+			return result, e.wrapError(err)
+		}
+		file, base := e.file, e.base
+		if err := e.readBase(); err != nil {
+			return WriteResult{}, e.wrapError(err)
+		}
+		// The draft refers to the first reading of the content.
+		if e.base = base; e.file.ContentVersion != file.ContentVersion {
+			e.file = file
+			return WriteResult{}, e.wrapError(ErrConcurrentWrite)
+		}
+	}
+}
+
+// checkStartTime applies the conflict check of BeginWrite and WithStartTime, which a condition on the file replaces.
+// The commit's own conditions cover the time since the read of e.file.
+func (e *Edit) checkStartTime(condition Condition) error {
+	if condition.IfLocked = nil; condition != (Condition{}) || e.draft == nil {
+		return nil
+	}
+	return e.store.Handle.BeginCall().CheckUnchanged(e.store.Lifetime, e.store.Allocation, e.path, e.file.Version)
 }
 
 func (e *Edit) commitDraft(condition Condition, isAppend bool) (WriteResult, error) {
@@ -149,12 +177,15 @@ func (e *Edit) commitDraft(condition Condition, isAppend bool) (WriteResult, err
 	}
 	var m mutation
 	m.addCondition(e.path, condition)
-	m.AddCondition(history.Condition{Kind: history.ConditionFile, Path: e.path, FileID: e.file.ID, ContentVersion: e.file.ContentVersion})
+	callerConditionCount := len(m.Operation.Conditions)
+	content.Base{FileID: e.file.ID, ContentVersion: e.file.ContentVersion, Version: e.file.Version}.AddConditions(&m.Mutation, e.path)
 	attributes := posixattr.Metadata{}.EncodeForNewContent(e.path, engine.DecodeAttributes(e.file.Attributes))
 	prepared.AddTo(&m.Mutation, history.Change{Path: e.path, Source: e.path, FileID: e.file.ID, IsAppend: isAppend}, attributes)
 	result, err := e.store.Handle.BeginCall().CommitConditional(ctx, e.store.Allocation, &m.Mutation, 0)
-	if result.Status == history.StatusConditionFailed && int(result.Index) == len(m.Operation.Conditions)-1 {
-		err = ErrConcurrentWrite
+	if result.Status == history.StatusConditionFailed && int(result.Index) >= callerConditionCount {
+		if err = ErrConcurrentWrite; content.HasOtherAttributes(m.Operation.Conditions[result.Index]) {
+			err = errOtherAttributes
+		}
 	}
 	if err != nil {
 		return WriteResult{}, err
@@ -177,6 +208,9 @@ func (a *Allocation) Append(ctx context.Context, path string, body io.Reader, co
 		return WriteResult{}, a.wrapError("append to", path, err)
 	}
 	for {
+		if err := e.checkStartTime(condition); err != nil {
+			return WriteResult{}, a.wrapError("append to", path, err)
+		}
 		result, err := e.commitDraft(condition, true)
 		if !errors.Is(err, ErrConcurrentWrite) {
 			return result, a.wrapError("append to", path, err)

@@ -21,6 +21,7 @@ func TestEditsAppendsAndLocks(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"edit": testEdit, "appends": testConcurrentAppends, "lock": testLockFencesWrites,
 		"replaced-lock": testWaiterLocksCurrentFile, "copy-lock": testCopyChecksSourceLock, "failed-grant": testFailedGrantIsUndone,
+		"edit-start": testEditConflictsSinceStartTime, "edit-attributes": testEditKeepsConcurrentAttributes,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}

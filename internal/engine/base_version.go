@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -70,6 +71,23 @@ func (c Call) BeginWrite(ctx context.Context, path string) (_ *Handle, err error
 		begun.base, err = c.readBaseVersion(ctx, path, c.getStartTime())
 	}
 	return &begun, TranslateError(err)
+}
+
+// CheckUnchanged returns ErrConcurrentWrite if the handle has a beginning, and fileVersion of path in the allocation id follows it.
+// A write that only its conditions guard needs this check, because the members make none.
+func (c Call) CheckUnchanged(ctx context.Context, id cluster.AllocationID, path string, fileVersion uint64) error {
+	if !c.base.hasVersion() && c.startedAt.IsZero() {
+		return nil
+	}
+	begun, err := c.BeginWrite(ctx, path)
+	switch base := begun.base; {
+	case err != nil || base.allocation == id && fileVersion <= base.found.Version:
+		return err
+	case base.found.IsUncertain:
+		return fmt.Errorf("%w: the members no longer know whether version %d preceded the start of the write", ErrUnavailable, fileVersion)
+	default:
+		return ErrConcurrentWrite
+	}
 }
 
 // MakeBaseAt returns the base of a write that follows version. The handle must come from BeginWrite.

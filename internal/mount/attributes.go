@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -210,9 +211,10 @@ func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse
 func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attributeChanges, isConditional bool) error {
 	build := func(m *engine.Mutation) {
 		if n.entry.isStored() {
-			m.AddCondition(stamp{fileID: n.entry.fileID}.makeCondition(n.getPath()))
 			if isConditional {
-				n.entry.requireSameAttributes(m, n.getPath())
+				content.Base{FileID: n.entry.fileID, Version: n.entry.fileVersion}.AddConditions(m, n.getPath())
+			} else {
+				m.AddCondition(stamp{fileID: n.entry.fileID}.makeCondition(n.getPath()))
 			}
 			m.AddChange(changes.makeChange(n.getPath()))
 		} else {

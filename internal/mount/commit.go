@@ -151,8 +151,7 @@ func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced 
 		change.FileID = 0
 		requireNoOtherType(m, path, "")
 	case n.entry.isStored():
-		m.AddCondition(n.entry.makeCondition(path))
-		n.entry.requireSameAttributes(m, path)
+		n.entry.getSaveBase().AddConditions(m, path)
 	default:
 		requireAbsentName(m, path)
 	}

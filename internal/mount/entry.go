@@ -52,14 +52,11 @@ func (e *entry) isPresent() bool { return e.fileID != 0 }
 
 func (e *entry) isStored() bool { return e.contentVersion != 0 }
 
-// requireSameAttributes follows the condition on the stamp, so its failure means that only the attributes or the path have changed.
-func (e *entry) requireSameAttributes(m *engine.Mutation, path string) {
-	m.AddCondition(history.Condition{Kind: history.ConditionVersion, Path: path, Version: e.fileVersion})
+func (e *entry) getSaveBase() content.Base {
+	return content.Base{FileID: e.fileID, ContentVersion: e.contentVersion, Version: e.fileVersion}
 }
 
-func hasOtherAttributes(err error) bool {
-	return findFailedCondition(err).Kind == history.ConditionVersion
-}
+func hasOtherAttributes(err error) bool { return content.HasOtherAttributes(findFailedCondition(err)) }
 
 // getRemainingTimeout returns how much longer the entry may be used without a quorum read.
 func (e *entry) getRemainingTimeout() time.Duration {

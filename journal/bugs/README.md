@@ -48,6 +48,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Each pass of a drain copied a whole snapshot](drain-repeats-snapshot.md)
 - [A read at a time returned a later write](early-batch-times.md)
 - [A copy of over 30 s replaced an overlapping save](early-header-hides-conflict.md)
+- [A Go edit lacked two of a save's conditions](edit-conditions.md)
 - [An empty disk voted in a group that an old state lacked](empty-disk-votes-in-lost-group.md)
 - [Replaced members of an empty group outvoted its real members after a recovery](empty-group-replaced-without-witness.md)
 - [One empty node made empty controllers deny every allocation](empty-node-ends-wait-of-empty-controllers.md)
