@@ -66,9 +66,7 @@ var errRequestCanceled = fmt.Errorf("%w: %s", ErrOutcomeUnknown, history.StatusC
 // CancelAttempts returns nil once no attempt up to that of the context's Caller has written path, or ever will.
 // Otherwise its error is an *AlreadyAppliedError, the recorded conflict, or a failure to find out.
 func (c Call) CancelAttempts(ctx context.Context, path string) error {
-	var m Mutation
-	m.AddChange(history.Change{Kind: history.ChangeCancelRequest, Path: path})
-	if _, err := c.Commit(ctx, &m); !errors.Is(err, errRequestCanceled) {
+	if _, err := c.Commit(ctx, makeCancellation(path)); !errors.Is(err, errRequestCanceled) {
 		return TranslateError(err)
 	}
 	return nil

@@ -34,6 +34,7 @@ var (
 	ErrTooManyFiles       error = &causeError{ErrInvalid, history.StatusTooManyFiles.String()}
 	ErrTooManyLocks       error = &causeError{ErrInvalid, fmt.Sprintf("file has reached the limit of %d lock owners", history.MaxFileLocks)}
 	ErrOverloaded         error = &causeError{ErrUnavailable, "unavailable: overloaded"}
+	ErrBaseUncertain      error = &causeError{ErrUnavailable, "unavailable: " + history.StatusBaseUncertain.String()}
 	ErrQuotaExceeded      error = &causeError{ErrNoSpace, "no space: allocation quota exceeded"}
 	ErrSizeMismatch       error = &causeError{ErrInvalid, "body length differs from the declared size"}
 )
@@ -120,7 +121,7 @@ var statusErrors = map[history.Status]error{
 	history.StatusNotEmpty:          ErrAllocationNotEmpty,
 	history.StatusQuotaExceeded:     ErrQuotaExceeded,
 	history.StatusBlobAborted:       fmt.Errorf("%w: %s", ErrUnavailable, history.StatusBlobAborted),
-	history.StatusBaseUncertain:     fmt.Errorf("%w: %s", ErrUnavailable, history.StatusBaseUncertain),
+	history.StatusBaseUncertain:     ErrBaseUncertain,
 	history.StatusVersionPruned:     ErrVersionPruned,
 	history.StatusVersionNotGranted: errVersionNotGranted,
 	history.StatusTooManyFiles:      ErrTooManyFiles,

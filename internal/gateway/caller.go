@@ -70,6 +70,10 @@ const minAbandonedAge = 50 * time.Millisecond
 
 // describeCaller is the check of engine.WithCommitCheck.
 func (r *request) describeCaller() (engine.Caller, error) {
+	if r.startMarkTimer != nil {
+		// From here, the members record the result.
+		r.startMarkTimer.Stop()
+	}
 	hasLeft := time.Since(r.startTime) > minAbandonedAge && r.HasPeerClosed()
 	return engine.Caller{RequestID: r.requestID, Attempt: r.attempt, HasLeft: hasLeft}, r.checkCaller()
 }

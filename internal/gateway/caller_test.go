@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -27,7 +25,6 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/gateway"
-	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func testRevocationEndsRunningRequests(f *fixture) {
@@ -245,28 +242,10 @@ func testUnansweredExpectationCountsFromItsHeader(f *fixture) {
 		if _, err := waiting.put("file", makeData(2), s3.PutObjectInput{}); isOverlapping {
 			f.requireError(err, http.StatusConflict, "OperationAborted")
 		} else {
-			require.NoError(f, err)
+			// The gateway cannot tell whether the header has preceded the save.
+			f.requireError(err, http.StatusServiceUnavailable, "ServiceUnavailable")
+			f.requireContent("file", makeData(1))
 		}
 	}
 	f.requireContent("file", makeData(3))
-}
-
-// The kernel then has the same bytes and the same arrival time as for a request that was sent at once, after the save.
-func TestKnownBugWriteToAPausedGatewayBeginsWithItsLastPacket(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
-	slow := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
-		var text bytes.Buffer
-		require.NoError(f, request.Write(&text))
-		f.pauseProcesses("gateway-0")
-		defer f.cluster.Resume("gateway-0")
-		_, err := socket.Write(text.Next(text.Len() - 1))
-		require.NoError(f, err)
-		f.withSecondGateway().mustPut("file", makeData(1))
-		time.Sleep(overlapMargin)
-		_, err = text.WriteTo(socket)
-		return err
-	})
-	slow.mustPut("file", makeData(2))
-	t.Skip("known bug: a request whose body arrives during a pause of its gateway replaces a save from earlier in that pause")
 }

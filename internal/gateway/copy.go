@@ -94,15 +94,12 @@ func (c *objectCopy) copyVersion(r *request, source *client.Allocation, file *cl
 		c.checksum = storedChecksum{c.checksumName, formatChecksum(hash), fullObjectChecksum}
 	}
 	attributes := map[string]string{}
+	maps.Copy(attributes, info.Attributes)
+	delete(attributes, previousName)
 	if c.options.ReplaceAttributes {
+		// No S3 client can repeat the others, such as extended attributes and the parts that belong to the ETag.
+		maps.DeleteFunc(attributes, func(name, _ string) bool { return isHeaderAttribute(name) })
 		maps.Copy(attributes, c.options.Attributes)
-		// The copy keeps the ETag, so it must keep the parts.
-		if sizes, found := info.Attributes[partSizesAttribute]; found {
-			attributes[partSizesAttribute] = sizes
-		}
-	} else {
-		maps.Copy(attributes, info.Attributes)
-		delete(attributes, previousName)
 	}
 	c.checksum.storeIn(attributes)
 	options := client.CopyOptions{SourceVersion: info.Version, Target: c.options.Target, ReplaceAttributes: true, Attributes: attributes}

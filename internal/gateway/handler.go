@@ -25,6 +25,7 @@ type handler struct {
 	store       *client.Client
 	signingKeys signingKeyCache
 	ffmpegPuts  putSequences
+	failedCalls failedCalls
 	// domains and readOnlyClients are those of Config.
 	domains, readOnlyClients []string
 	// ownHosts are the configured host names that include no bucket.
@@ -63,6 +64,7 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 		r.attempt = parseAttempt(r.Header.Get(attemptHeader))
 	}
 	if err := h.serveRequest(r); err != nil {
+		h.failedCalls.recordFailure(r)
 		err = r.refineUnavailability(err)
 		failure := r.refineDenial(convertError(err))
 		isServerError := failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented
@@ -94,8 +96,8 @@ func (h *handler) serveRequest(r *request) error {
 	case readBucket:
 		err = h.authorizeBucket(r, api.AccessRead)
 	case writeBucket:
-		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), h.refuseDefectiveWriter(r))
 		r.requestID = r.deriveRequestID()
+		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), h.refuseDefectiveWriter(r))
 	case administer:
 		if !r.accessKey.Admin {
 			err = errAdminRequired
@@ -122,7 +124,7 @@ func (h *handler) openBucket(r *request, bucket string, access api.Access) (*cli
 	// The handle checks the key again, in case the name comes to mean another allocation.
 	handle := h.engine.NewRequestHandle(bucket, r.accessKey, &r.deadline)
 	if access == api.AccessWrite {
-		handle = handle.WithStartTime(r.startTime)
+		handle = handle.WithStartTime(h.failedCalls.findStartTime(r))
 	}
 	var entry api.Allocation
 	var err error

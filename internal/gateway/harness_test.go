@@ -56,6 +56,9 @@ func TestS3(t *testing.T) {
 		{"repeated-puts", testRepeatedPutsAndDeletions}, {"repeated-copies", testRepeatedCopies},
 		{"repeated-multipart", testRepeatedMultipartCalls}, {"abandoned-last-writer", testAbandonedWritesWithLastWriterWins},
 		{"abandoned-part", testAbandonedPartReplacesNoLaterPart},
+		{"pooled-ffmpeg-puts", testFFmpegPutsOnPooledConnectionsAreStored}, {"proxied-ffmpeg-puts", testFFmpegPutsOfTwoMachinesConflict},
+		{"interrupted-attempt", testRepetitionBeginsWithAnInterruptedAttempt}, {"refused-attempt", testRepetitionBeginsWithARefusedAttempt},
+		{"gradual-arrival", testGradualArrivalInAPauseReplacesNoSave}, {"hidden-attributes", testMetadataCopyKeepsHiddenAttributes},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

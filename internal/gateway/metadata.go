@@ -15,19 +15,23 @@ const (
 
 var contentHeaders = [...]string{"content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires"}
 
+// isHeaderAttribute reports whether S3 clients see and set the attribute name.
+func isHeaderAttribute(name string) bool {
+	return strings.HasPrefix(name, userMetadataPrefix) || slices.Contains(contentHeaders[:], strings.ToLower(name))
+}
+
 // parseAttributes returns nil if the request has no header to store.
 func parseAttributes(r *request) (attributes map[string]string, err error) {
 	userMetadataSize := 0
 	for _, field := range r.Header {
 		name, value := field.Name, field.Value
-		isUserMetadata := strings.HasPrefix(name, userMetadataPrefix)
-		if !isUserMetadata && !slices.Contains(contentHeaders[:], name) {
+		if !isHeaderAttribute(name) {
 			continue
 		}
 		if name == "content-encoding" {
 			value = removeAWSChunked(value)
 		}
-		if isUserMetadata {
+		if strings.HasPrefix(name, userMetadataPrefix) {
 			userMetadataSize += len(name) - len(userMetadataPrefix) + len(value)
 		} else if value == "" {
 			continue

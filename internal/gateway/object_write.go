@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"strings"
 
 	"github.com/picoleta/ostraka/client"
 )
@@ -20,7 +19,7 @@ func (h *handler) putObject(r *request) error {
 		return err
 	}
 	var result client.WriteResult
-	if strings.HasPrefix(r.Header.Get("user-agent"), ffmpegUserAgentPrefix) {
+	if r.isFromFFmpeg() {
 		result, err = h.ffmpegPuts.putInOrder(r, body, options)
 	} else {
 		result, err = r.putPayload(body, options)

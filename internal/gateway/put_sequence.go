@@ -7,14 +7,14 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
 )
 
 // ffmpeg reads no response. It rewrites a key, as for each frame of -update 1, on a new connection as soon as it has closed the last.
-// Those PUTs overlap at the members, so the first would win. The gateway instead applies them in the order of their connections.
+// Those PUTs overlap at the members, so the first would win. The gateway instead applies them in the order in which they began.
 
 const (
 	ffmpegUserAgentPrefix = "Lavf/"
@@ -28,7 +28,8 @@ type putSequenceID struct{ host, accessKeyID, bucket, key string }
 
 // putSequence orders the PUTs of one client to one key.
 type putSequence struct {
-	lastConnection atomic.Uint64
+	// last is the position of the PUT that began last. putSequences.mutex guards it.
+	last http1.Position
 	// mutex is held during each PUT.
 	mutex sync.Mutex
 	// base includes the last PUT that was applied.
@@ -37,34 +38,55 @@ type putSequence struct {
 
 // putSequences retains finished sequences too, because the next PUT may have arrived before its handler starts.
 type putSequences struct {
-	mutex           sync.Mutex
-	recent, earlier map[putSequenceID]*putSequence
+	mutex     sync.Mutex
+	sequences recentMap[putSequenceID, *putSequence]
+}
+
+func (r *request) isFromFFmpeg() bool {
+	return strings.HasPrefix(r.Header.Get("user-agent"), ffmpegUserAgentPrefix)
+}
+
+// getClientHost names the client's machine, also behind a proxy. A forged header can only change which PUTs of its key conflict.
+func (r *request) getClientHost() string {
+	forwarded, _, _ := strings.Cut(r.Header.Get("x-forwarded-for"), ",")
+	address := cmp.Or(strings.TrimSpace(forwarded), r.GetPeerAddress())
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		return host
+	}
+	return address
 }
 
 func (s *putSequences) joinSequence(r *request) *putSequence {
-	host, _, _ := net.SplitHostPort(r.GetPeerAddress())
-	id := putSequenceID{host, r.accessKey.ID, strings.Clone(r.bucket), strings.Clone(r.key)}
+	id := putSequenceID{strings.Clone(r.getClientHost()), r.accessKey.ID, strings.Clone(r.bucket), strings.Clone(r.key)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.recent == nil || len(s.recent) >= minSequenceCount {
-		s.recent, s.earlier = map[putSequenceID]*putSequence{}, s.recent
+	sequence, isFound := s.sequences.findValue(id)
+	if !isFound {
+		sequence = new(putSequence)
 	}
-	sequence := cmp.Or(s.recent[id], s.earlier[id], new(putSequence))
-	s.recent[id] = sequence
-	sequence.lastConnection.Store(max(sequence.lastConnection.Load(), r.ConnectionNumber))
+	s.sequences.setValue(id, sequence, minSequenceCount)
+	if !r.Position.IsBefore(sequence.last) {
+		sequence.last = r.Position
+	}
 	return sequence
+}
+
+func (s *putSequences) isSuperseded(r *request, sequence *putSequence) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return r.Position.IsBefore(sequence.last)
 }
 
 // putInOrder is putPayload without conflicts between the PUTs of one sequence. They still conflict with any other write.
 func (s *putSequences) putInOrder(r *request, body *payload, options client.PutOptions) (client.WriteResult, error) {
 	sequence := s.joinSequence(r)
-	begun, err := (*engine.Handle)(r.allocation).BeginCall().BeginWrite(r.ctx, r.key)
+	begun, err := r.getHandle().BeginCall().BeginWrite(r.ctx, r.key)
 	if err != nil {
 		return client.WriteResult{}, err
 	}
 	sequence.mutex.Lock()
 	defer sequence.mutex.Unlock()
-	if r.ConnectionNumber < sequence.lastConnection.Load() {
+	if s.isSuperseded(r, sequence) {
 		// The client sends its whole body in any case.
 		_, _ = io.Copy(io.Discard, body)
 		return client.WriteResult{}, errSupersededPut

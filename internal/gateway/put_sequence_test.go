@@ -5,30 +5,105 @@ import (
 	"bytes"
 	"net"
 	"net/http"
+	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
-// sendAsFFmpeg sends a PUT, and closes its output. The result waits for the status.
-func (f *fixture) sendAsFFmpeg(key string, content []byte) (getStatus func() int) {
+func (f *fixture) newFFmpegRequest(key string, content []byte) *http.Request {
 	signed, err := s3.NewPresignClient(f.s3).PresignPutObject(f.ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: &key})
 	require.NoError(f, err)
 	request, err := http.NewRequestWithContext(f.ctx, http.MethodPut, signed.URL, bytes.NewReader(content))
 	require.NoError(f, err)
 	request.Header.Set("User-Agent", "Lavf/59.27.100")
+	return request
+}
+
+func (f *fixture) dialHost(request *http.Request) net.Conn {
 	socket, err := net.Dial("tcp", request.URL.Host)
 	require.NoError(f, err)
 	f.Cleanup(func() { socket.Close() })
+	return socket
+}
+
+func (f *fixture) readStatus(socket net.Conn, request *http.Request) (status int) {
+	response, err := http.ReadResponse(bufio.NewReader(socket), request)
+	require.NoError(f, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+// sendWithoutLastByte returns once the gateway reads the body of request. finish sends the last byte, and returns the status.
+func (f *fixture) sendWithoutLastByte(request *http.Request) (finish func() int) {
+	request.Header.Set("Expect", "100-continue")
+	var text bytes.Buffer
+	require.NoError(f, request.Write(&text))
+	socket := f.dialHost(request)
+	_, err := socket.Write(text.Next(text.Len() - 1))
+	require.NoError(f, err)
+	require.Equal(f, http.StatusContinue, f.readStatus(socket, request))
+	return func() int {
+		_, err := text.WriteTo(socket)
+		require.NoError(f, err)
+		return f.readStatus(socket, request)
+	}
+}
+
+// sendAsFFmpeg sends a PUT, and closes its output. The result waits for the status.
+func (f *fixture) sendAsFFmpeg(key string, content []byte) (getStatus func() int) {
+	request := f.newFFmpegRequest(key, content)
+	request.Close = true
+	socket := f.dialHost(request)
 	require.NoError(f, request.Write(socket))
 	require.NoError(f, socket.(*net.TCPConn).CloseWrite())
-	return func() int {
-		response, err := http.ReadResponse(bufio.NewReader(socket), request)
-		require.NoError(f, err)
-		defer response.Body.Close()
-		return response.StatusCode
+	return func() int { return f.readStatus(socket, request) }
+}
+
+// A reverse proxy forwards each PUT on any connection of its pool, including one that it has opened earlier and not used yet.
+func testFFmpegPutsOnPooledConnectionsAreStored(f *fixture) {
+	var pool [3]net.Conn
+	for index := range pool {
+		pool[index] = f.dialHost(f.newFFmpegRequest("frame", nil))
 	}
+	for index, step := range []struct {
+		connectionIndex int
+		isLastRequest   bool
+	}{{2, false}, {1, false}, {0, false}, {2, true}, {0, true}, {1, false}} {
+		content, socket := makeData(index+1), pool[step.connectionIndex]
+		request := f.newFFmpegRequest("frame", content)
+		request.Close = step.isLastRequest
+		require.NoError(f, request.Write(socket))
+		require.Equal(f, http.StatusOK, f.readStatus(socket, request), "step %d", index)
+		f.requireContent("frame", content)
+	}
+	require.Equal(f, http.StatusOK, f.sendAsFFmpeg("frame", makeData(100))())
+	f.requireContent("frame", makeData(100))
+}
+
+func testFFmpegPutsOfTwoMachinesConflict(f *fixture) {
+	var finishes [2]func() int
+	for index, address := range []string{"192.0.2.1", "192.0.2.2:4000, 192.0.2.1"} {
+		request := f.newFFmpegRequest("frame", makeData(index+1))
+		request.Header.Set("X-Forwarded-For", address)
+		request.Close = true
+		finishes[index] = f.sendWithoutLastByte(request)
+	}
+	require.Equal(f, http.StatusOK, finishes[0]())
+	require.Equal(f, http.StatusConflict, finishes[1]())
+}
+
+func TestKnownBugFFmpegFramesAtTwoGatewaysConflict(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	finishFirst := f.sendWithoutLastByte(f.newFFmpegRequest("frame", makeData(1)))
+	finishLast := f.sendWithoutLastByte(f.withSecondGateway().newFFmpegRequest("frame", makeData(2)))
+	require.Equal(t, http.StatusOK, finishFirst())
+	require.Equal(t, http.StatusConflict, finishLast())
+	t.Skip("known bug: only one gateway orders the PUTs of a machine, so the last frame is refused")
 }
 
 func testFFmpegPutsConflictOnlyWithOtherWriters(f *fixture) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -57,7 +58,7 @@ func parseAttempt(text string) uint32 {
 
 // serveWrite answers for all attempts of the call.
 func (h *handler) serveWrite(r *request, route *route) error {
-	err := r.settleAttempts(r.key, route.serve(h, r))
+	err := r.settleAttempts(r.key, h.serveFromCallStart(r, route))
 	if applied, isApplied := errors.AsType[*engine.AlreadyAppliedError](err); isApplied {
 		return r.sendAppliedResult(route, applied)
 	}
@@ -67,13 +68,17 @@ func (h *handler) serveWrite(r *request, route *route) error {
 // settleAttempts returns the result of the whole call for key, given that of this attempt. A refusal may be the effect
 // of an earlier attempt, as if that has ended the upload or filled the quota, and an earlier attempt may still be on its way.
 func (r *request) settleAttempts(key string, err error) error {
-	if err == nil || r.attempt <= 1 || r.requestID.IsZero() || checkKey(key) != nil {
+	if err == nil || r.requestID.IsZero() || checkKey(key) != nil {
 		return err
 	}
-	if errors.As(err, new(*engine.AlreadyAppliedError)) || isRetryable(err) {
+	if r.isStartUncertain && errors.Is(err, engine.ErrBaseUncertain) {
+		// A repetition at any gateway must not replace the save that may have overlapped this attempt.
+		return cmp.Or(r.getHandle().BeginCall().CancelCall(r.ctx, key, r.requestID), err)
+	}
+	if r.attempt <= 1 || errors.As(err, new(*engine.AlreadyAppliedError)) || isRetryable(err) {
 		return err
 	}
-	if cancelErr := (*engine.Handle)(r.allocation).BeginCall().CancelAttempts(r.ctx, key); cancelErr != nil {
+	if cancelErr := r.getHandle().BeginCall().CancelAttempts(r.ctx, key); cancelErr != nil {
 		if errors.Is(cancelErr, client.ErrNoSpace) {
 			return markOutcomeUnknown(cancelErr)
 		}
@@ -130,7 +135,7 @@ func (r *request) sendAppliedResult(route *route, applied *engine.AlreadyApplied
 // confirmAppliedContent returns the attributes of the file or part that an earlier copy or completion has stored. They have its checksum.
 func (r *request) confirmAppliedContent(route *route, applied *engine.AlreadyAppliedError) (map[string]string, error) {
 	if route.name == "CopyObject" || r.isCompletion() {
-		call := (*engine.Handle)(r.allocation).BeginCall()
+		call := r.getHandle().BeginCall()
 		// That attempt may have ended before enough members held the shared content.
 		if err := call.ConfirmFile(r.ctx, r.key, applied.Version); err != nil {
 			return nil, err

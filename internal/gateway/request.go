@@ -48,15 +48,21 @@ type request struct {
 	// attempt is 0 for a read. requestID is zero unless the write is one with the other attempts of its call.
 	attempt   uint32
 	requestID cluster.UniqueID
+	// isStartUncertain is set if the write's base version allows for UncertainPeriod.
+	isStartUncertain bool
+	// startMarkTimer runs from the start of a first attempt with content until its commit. It is nil for other requests.
+	startMarkTimer *time.Timer
 	// verifiedBody is nil until the body has passed its checks.
 	verifiedBody *payload
 }
 
 func (r *request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
 
+func (r *request) getHandle() *engine.Handle { return (*engine.Handle)(r.allocation) }
+
 // beginWrite is engine.Call.BeginWrite on r.allocation.
 func (r *request) beginWrite(key string) (*client.Allocation, error) {
-	begun, err := (*engine.Handle)(r.allocation).BeginCall().BeginWrite(r.ctx, key)
+	begun, err := r.getHandle().BeginCall().BeginWrite(r.ctx, key)
 	return (*client.Allocation)(begun), err
 }
 

@@ -207,3 +207,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Writes gave up while a quorum kept answering them](writes-give-up-with-a-quorum.md)
 - [The revoked first admin key created a lasting key on empty controllers](revoked-first-admin-key.md)
 - [A valid key was denied during a recovery, and by a removed gateway](valid-key-denied.md)
+- [Behind a load balancer, ffmpeg's saves were dropped](ffmpeg-behind-connection-pool.md)
+- [An SDK's repetition replaced a save that had overlapped its first attempt](repetition-began-anew.md)
+- [A request that arrived gradually at a paused gateway replaced a save](gradual-arrival-at-paused-gateway.md)
+- [A metadata copy erased extended attributes](metadata-copy-erased-attributes.md)

@@ -26,12 +26,17 @@ func testFFmpeg(f *fixture) {
 		}),
 	}))
 	allocation := f.cluster.NewClient().Allocation(f.bucket)
-	for key, options := range map[string]string{
-		"frame.mjpeg": "-frames:v 1 -f mjpeg", "clip.mjpeg": "-frames:v 50 -f mjpeg",
+	for _, save := range [][2]string{
+		{"clip.mjpeg", "-frames:v 1 -f mjpeg"}, {"clip.mjpeg", "-frames:v 50 -f mjpeg"}, {"clip.mjpeg", "-frames:v 2 -f mjpeg"},
 		// These send one PUT for each frame. A bitmap is too large to be stored inline.
-		"latest.jpg": "-frames:v 50 -f image2 -c:v mjpeg -update 1",
-		"latest.bmp": "-frames:v 10 -f image2 -c:v bmp -update 1",
+		{"latest.jpg", "-frames:v 50 -f image2 -c:v mjpeg -update 1"},
+		{"latest.bmp", "-frames:v 10 -f image2 -c:v bmp -update 1"},
 	} {
+		key, options := save[0], save[1]
+		if f.isProxied && strings.Contains(options, "-update") {
+			// The proxy forwards concurrent requests in any order.
+			continue
+		}
 		put, err := presigner.PresignPutObject(f.Context(), &s3.PutObjectInput{Bucket: &f.bucket, Key: &key})
 		require.NoError(f, err)
 		render, localPath := strings.Fields("-nostdin -f lavfi -i testsrc2=size=640x360 "+options), filepath.Join(f.TempDir(), key)

@@ -22,10 +22,12 @@ func TestClients(t *testing.T) {
 	toolDirectory, err := filepath.Abs("../../.tools/s3-clients/bin")
 	require.NoError(t, err)
 	t.Setenv("PATH", toolDirectory+string(os.PathListSeparator)+os.Getenv("PATH"))
-	cluster := clustertest.Start(t, clustertest.Options{Gateways: 1, Controllers: 1})
+	cluster := clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1})
+	gateways := cluster.GetManifest().S3Endpoints
 	httpsEndpoint, certificateFile := cluster.StartHTTPSGateway()
 	// Clients sign and frame a body differently over HTTPS.
-	for scheme, endpoint := range map[string]string{"http": cluster.GetManifest().S3Endpoints[0], "https": httpsEndpoint} {
+	endpoints := map[string]string{"http": gateways[0], "https": httpsEndpoint, "proxy": startLoadBalancer(t, gateways)}
+	for scheme, endpoint := range endpoints {
 		for name, test := range map[string]func(*fixture){
 			"aws": testAWSCLI, "boto3": testBoto3, "rclone": testRclone, "restic": testRestic, "s5cmd": testS5cmd,
 			"pyarrow": testPyarrow, "javascript": testJavaScript, "ffmpeg": testFFmpeg, "boto3-repetition": testBoto3Repetition,
@@ -34,7 +36,7 @@ func TestClients(t *testing.T) {
 				t.Parallel()
 				f := &fixture{
 					T: t, cluster: cluster.ForSubtest(t), endpoint: endpoint, certificateFile: certificateFile,
-					bucket: name + "-" + scheme, directory: t.TempDir(),
+					bucket: name + "-" + scheme, directory: t.TempDir(), isProxied: scheme == "proxy",
 				}
 				f.createBuckets(f.cluster.NewClient())
 				test(f)
@@ -51,6 +53,7 @@ type fixture struct {
 	key                       *client.Key
 	// directory is the working and home directory of the clients.
 	directory string
+	isProxied bool
 }
 
 func (f *fixture) createBuckets(admin *client.Client) {

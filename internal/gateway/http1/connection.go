@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"runtime/debug"
 	"sync/atomic"
@@ -29,8 +30,11 @@ const (
 // connection is used by one goroutine at a time, except for closeIfIdle.
 type connection struct {
 	server *server
+	// number rises in the order in which the server accepts connections.
 	number uint64
-	socket socket
+	// isReused is set after the first request.
+	isReused bool
+	socket   socket
 	// stream is socket, or TLS on it.
 	stream net.Conn
 	reader *bufio.Reader
@@ -142,11 +146,16 @@ func (c *connection) serveRequest(ctx context.Context) bool {
 		}
 		return false
 	}
-	c.request.ArrivalTime, c.request.ConnectionNumber = c.findHeaderArrival(), c.number
+	c.request.ArrivalTime, c.request.UncertainPeriod = c.findHeaderArrival()
+	c.request.Position = c.makePosition()
 	c.response.reset()
 	c.body = newBody(c)
 	c.request.Body, c.request.IsTLS, c.request.socket = &c.body, c.server.TLS != nil, &c.socket
 	c.server.Handler(ctx, &c.request, &c.response)
+	if c.request.Method != http.MethodGet {
+		// A later pause must not seem to have begun before this write was acknowledged.
+		c.server.pauses.findLastPause()
+	}
 	switch {
 	case !c.response.finishMessage():
 		return false

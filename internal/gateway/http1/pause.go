@@ -7,16 +7,15 @@ import (
 )
 
 const (
-	pauseCheckInterval = 250 * time.Millisecond
+	pauseCheckInterval = 100 * time.Millisecond
+	minPauseDuration   = 500 * time.Millisecond
 	// maxArrivalError exceeds a kernel tick, within which an arrival time is that of its measurement.
 	maxArrivalError = 50 * time.Millisecond
 	// minContinueWait is the 1 s for which botocore, curl and the SDK for Go await "100 Continue", less the error of an arrival time.
 	minContinueWait = time.Second - maxArrivalError
-	// bodyPeekTimeout only has to outlast the read of data that has arrived.
-	bodyPeekTimeout = 20 * time.Millisecond
 )
 
-// pauseDetector finds the last period of at least minContinueWait in which the process did not run.
+// pauseDetector finds the last period of at least minPauseDuration in which the process did not run.
 type pauseDetector struct {
 	mutex                 sync.Mutex
 	checkedAt, start, end time.Time
@@ -28,35 +27,52 @@ func (d *pauseDetector) watchProcess(ctx context.Context) {
 	}
 }
 
+// findLastPause also records that the process runs now.
 func (d *pauseDetector) findLastPause() (start, end time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
-	if !d.checkedAt.IsZero() && now.Sub(d.checkedAt) >= minContinueWait {
-		d.start, d.end = d.checkedAt, now
+	if !d.checkedAt.IsZero() && now.Sub(d.checkedAt) >= minPauseDuration {
+		// A short run between two pauses may have left requests unread.
+		if d.checkedAt.Sub(d.end) >= maxArrivalError {
+			d.start = d.checkedAt
+		}
+		d.end = now
 	}
 	d.checkedAt = now
 	return d.start, d.end
 }
 
-// findHeaderArrival corrects the kernel's arrival time, which is that of the last unread packet. If a body has arrived during
-// a pause although the request expects "100 Continue", its client has sent the header earlier, and has stopped waiting.
-func (c *connection) findHeaderArrival() time.Time {
-	arrivalTime := c.socket.TakeArrivalTime()
-	if !c.request.expectsContinue || c.request.ContentLength == 0 {
-		return arrivalTime
+// Period is a span of time. The zero value is empty.
+type Period struct{ Start, End time.Time }
+
+// findHeaderArrival returns the latest time at which the request's first byte can have arrived. The kernel has only the time of
+// the last unread packet, so after several packets the first byte may also have arrived at any earlier time of a pause.
+func (c *connection) findHeaderArrival() (arrivalTime time.Time, uncertain Period) {
+	arrival := c.socket.TakeArrival()
+	if arrivalTime = arrival.Time; !arrival.HasEarlierPackets {
+		return arrivalTime, Period{}
 	}
-	headerTime := arrivalTime.Add(-minContinueWait)
 	start, end := c.server.pauses.findLastPause()
-	if headerTime.After(start) && arrivalTime.Before(end.Add(maxArrivalError)) && c.hasUnreadInput() {
-		return headerTime
+	if arrivalTime.Before(start) || arrivalTime.After(end.Add(maxArrivalError)) {
+		return arrivalTime, Period{}
 	}
-	return arrivalTime
+	// A body that nobody has asked for shows that its client has sent the header earlier, and has stopped waiting for "100 Continue".
+	headerTime := arrivalTime.Add(-minContinueWait)
+	if c.request.expectsContinue && c.request.ContentLength != 0 && headerTime.After(start) && c.hasUnreadInput() {
+		arrivalTime = headerTime
+	}
+	if arrivalTime.Before(end) {
+		end = arrivalTime
+	}
+	return arrivalTime, Period{start, end}
 }
 
 func (c *connection) hasUnreadInput() bool {
-	_ = c.socket.SetReadDeadline(time.Now().Add(bodyPeekTimeout)) // the read reports a closed socket
-	_, err := c.reader.Peek(1)
+	// After a deadline, a read fails even if data has arrived.
+	_ = c.socket.SetReadDeadline(time.Time{}) // the read reports a closed socket
+	var err error
+	c.socket.ReadWithoutWaiting(func() { _, err = c.reader.Peek(1) })
 	c.progressTime = time.Time{}
 	c.extendDeadline()
 	return err == nil

@@ -29,8 +29,7 @@ type Request struct {
 	RawQuery string
 	Host     string
 	Header   Header
-	// ConnectionNumber rises in the order in which the server accepts connections.
-	ConnectionNumber uint64
+	Position Position
 	// ContentLength is -1 for a chunked body.
 	ContentLength int64
 	// Body returns io.EOF only at the declared end. Its first read answers "Expect: 100-continue".
@@ -40,6 +39,8 @@ type Request struct {
 	Trailer Header
 	// ArrivalTime is when the kernel received the start of the request. A pipelined request can arrive later, when its turn comes.
 	ArrivalTime time.Time
+	// UncertainPeriod is the part of a pause of the process in which the request may have arrived instead.
+	UncertainPeriod Period
 
 	socket                            *socket
 	isLast, isLegacy, expectsContinue bool

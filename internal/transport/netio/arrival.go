@@ -2,18 +2,25 @@ package netio
 
 import "time"
 
+// Arrival says when the kernel received the data of a Read.
+type Arrival struct {
+	// Time is that of the last packet before the Read, because the kernel merges unread packets.
+	Time time.Time
+	// HasEarlierPackets means that the data may have begun with an earlier packet, at an unknown time.
+	HasEarlierPackets bool
+}
+
 // TimeNextRead makes the next Read record when the kernel received its data. The measurement precedes the read,
 // because a read can open the receive window, and the data that follows would hide the age.
-// Neither this method nor TakeArrivalTime may run concurrently with a Read.
+// Neither this method nor TakeArrival may run concurrently with a Read.
 func (c *Conn) TimeNextRead() { c.reader.isTimed = true }
 
-// TakeArrivalTime returns and clears the time that the last timed Read recorded. Without one, it returns the present.
-// The kernel merges unread packets, so the time can be that of the last packet before the Read.
-func (c *Conn) TakeArrivalTime() time.Time {
-	arrivalTime := c.reader.arrivalTime
-	c.reader.arrivalTime, c.reader.isTimed = time.Time{}, false
-	if arrivalTime.IsZero() {
-		return time.Now()
+// TakeArrival returns and clears what the last timed Read recorded. Without one, it returns the present.
+func (c *Conn) TakeArrival() Arrival {
+	arrival := c.reader.arrival
+	c.reader.arrival, c.reader.isTimed = Arrival{}, false
+	if arrival.Time.IsZero() {
+		return Arrival{Time: time.Now()}
 	}
-	return arrivalTime
+	return arrival
 }

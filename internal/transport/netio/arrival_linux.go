@@ -27,15 +27,17 @@ func EnableTimestamps(_, _ string, listener syscall.RawConn) (err error) {
 	return os.NewSyscallError("setsockopt", err)
 }
 
-// measureArrival returns when the kernel received the data that follows the first readCount bytes. isEmpty means that a read would wait.
-func measureArrival(descriptor uintptr, readCount uint64) (arrivalTime time.Time, isEmpty bool) {
+// measureArrival returns when the kernel received the unread data. isEmpty means that a read would wait.
+func (t *transfer) measureArrival(descriptor uintptr) (arrival Arrival, isEmpty bool) {
+	readCount := t.totalCount
 	for {
 		now := time.Now()
 		var info unix.TCPInfo
 		readTCPInfo(descriptor, &info)
 		if info.Bytes_received <= readCount {
+			t.readPacketCount = info.Data_segs_in
 			// A kernel without the counter reports 0.
-			return time.Time{}, readCount > 0 && info.Bytes_received == readCount && info.State == unix.BPF_TCP_ESTABLISHED
+			return Arrival{}, readCount > 0 && info.Bytes_received == readCount && info.State == unix.BPF_TCP_ESTABLISHED
 		}
 		age := time.Duration(info.Last_data_recv) * time.Millisecond
 		if age > 0 {
@@ -43,7 +45,7 @@ func measureArrival(descriptor uintptr, readCount uint64) (arrivalTime time.Time
 			age = max(min(peekTimestampAge(descriptor, now), age+maxTickError), age-maxTickError, 0)
 		}
 		if time.Since(now) < maxMeasurementDuration {
-			return now.Add(-age), false
+			return Arrival{Time: now.Add(-age), HasEarlierPackets: info.Data_segs_in-t.readPacketCount > 1}, false
 		}
 	}
 }

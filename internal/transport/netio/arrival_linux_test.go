@@ -32,9 +32,9 @@ func TestArrivalTimeIncludesTheTimeBeforeAcceptAndRead(t *testing.T) {
 		receiver.TimeNextRead()
 		_, err = receiver.Read(make([]byte, 100))
 		require.NoError(t, err)
-		require.WithinRange(t, receiver.TakeArrivalTime(), earliest.Add(-maxMeasurementDuration), latest.Add(4*maxTickError))
+		require.WithinRange(t, receiver.TakeArrival().Time, earliest.Add(-maxMeasurementDuration), latest.Add(4*maxTickError))
 		now := time.Now()
-		require.False(t, receiver.TakeArrivalTime().Before(now))
+		require.False(t, receiver.TakeArrival().Time.Before(now))
 	}
 	time.AfterFunc(10*time.Millisecond, func() { sender.Close() })
 	receiver.TimeNextRead()

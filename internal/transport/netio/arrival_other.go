@@ -2,12 +2,9 @@
 
 package netio
 
-import (
-	"syscall"
-	"time"
-)
+import "syscall"
 
 // EnableTimestamps has no effect, because arrival times need Linux.
 func EnableTimestamps(_, _ string, _ syscall.RawConn) error { return nil }
 
-func measureArrival(uintptr, uint64) (arrivalTime time.Time, isEmpty bool) { return time.Time{}, false }
+func (*transfer) measureArrival(uintptr) (arrival Arrival, isEmpty bool) { return Arrival{}, false }

@@ -12,7 +12,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 )
 
 // Conn is a net.Conn with the same blocking, deadlines and concurrency as the one that it wraps.
@@ -21,6 +20,8 @@ type Conn struct {
 	// raw is nil if the wrapped connection has no non-blocking descriptor.
 	raw            syscall.RawConn
 	reader, writer transfer
+	// readsWithoutWaiting is set during ReadWithoutWaiting.
+	readsWithoutWaiting bool
 }
 
 // transfer is the state of one direction's present call. It is kept here so that a call allocates nothing.
@@ -36,9 +37,11 @@ type transfer struct {
 	attempt func(descriptor uintptr) (isDone bool)
 
 	// Only the reader uses the remaining fields. totalCount covers all of its calls.
-	totalCount  uint64
-	isTimed     bool
-	arrivalTime time.Time
+	totalCount uint64
+	isTimed    bool
+	arrival    Arrival
+	// readPacketCount is the kernel's count of data packets when none was last found unread.
+	readPacketCount uint32
 }
 
 // Wrap takes over the reading and writing of connection.
@@ -54,15 +57,25 @@ func Wrap(connection net.Conn) *Conn {
 
 // Read implements net.Conn.
 func (c *Conn) Read(output []byte) (int, error) {
+	if c.raw == nil && c.readsWithoutWaiting {
+		return 0, os.ErrDeadlineExceeded
+	}
 	if c.raw == nil || len(output) == 0 {
 		return c.Conn.Read(output)
 	}
-	c.reader.beginCall(output, true)
+	c.reader.beginCall(output, !c.readsWithoutWaiting)
 	count, err := c.endTransfer(&c.reader, "read", c.raw.Read(c.reader.attempt))
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return count, err
+}
+
+// ReadWithoutWaiting calls read, during which a Read that would wait fails with a temporary error. No other Read may run concurrently.
+func (c *Conn) ReadWithoutWaiting(read func()) {
+	c.readsWithoutWaiting = true
+	defer func() { c.readsWithoutWaiting = false }()
+	read()
 }
 
 // Write implements net.Conn.
@@ -123,7 +136,7 @@ func (c *Conn) endTransfer(t *transfer, operation string, waitErr error) (int, e
 func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
 	if t.isTimed {
 		var isEmpty bool
-		if t.arrivalTime, isEmpty = measureArrival(descriptor, t.totalCount); isEmpty {
+		if t.arrival, isEmpty = t.measureArrival(descriptor); isEmpty && t.mayWait {
 			return false
 		}
 	}
@@ -131,7 +144,8 @@ func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
 		switch count, errno := readDescriptor(descriptor, t.buffer); errno {
 		case syscall.EINTR:
 		case syscall.EAGAIN:
-			return false
+			t.errno = errno
+			return !t.mayWait
 		default:
 			t.count, t.errno = max(count, 0), errno
 			t.totalCount, t.isTimed = t.totalCount+uint64(t.count), false

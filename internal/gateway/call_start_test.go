@@ -1,0 +1,151 @@
+package gateway_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+// beginFirstAttempt returns once the first gateway waits for the rest of the body. drop closes the connection.
+func (f *fixture) beginFirstAttempt(key string) (drop func()) {
+	sockets, done := make(chan *net.TCPConn), make(chan struct{})
+	sender := f.asAttempt(1).withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+		var text bytes.Buffer
+		request.Header.Set("Expect", "100-continue")
+		writeErr := request.Write(&text)
+		_, sendErr := socket.Write(text.Next(text.Len() - 1))
+		_, readErr := io.ReadFull(socket, make([]byte, len("HTTP/1.1 100 Continue\r\n\r\n")))
+		sockets <- socket
+		return errors.Join(writeErr, sendErr, readErr)
+	})
+	go func() {
+		defer close(done)
+		_, _ = sender.put(key, makeData(2), s3.PutObjectInput{})
+	}()
+	socket := <-sockets
+	return func() {
+		socket.Close()
+		<-done
+	}
+}
+
+// waitForMarks returns once the marks of the interrupted attempt cover the current file at key.
+func (f *fixture) waitForMarks(key string, isOverlapped bool) {
+	allocation := f.cluster.NewClient().Allocation(*f.bucket)
+	file, err := allocation.Stat(f.ctx, key)
+	require.NoError(f, err)
+	require.Eventually(f, func() bool {
+		markCount := 0
+		for record, err := range allocation.Log(f.ctx) {
+			if err != nil {
+				return false
+			}
+			for _, operation := range record.Operations {
+				if change := operation.Changes[0]; change.Kind == "cancel-request" && change.Path == key {
+					if markCount++; !isOverlapped || markCount == 2 || record.Version < file.Version {
+						return true
+					}
+				}
+			}
+		}
+		return false
+	}, time.Minute, 5*time.Millisecond)
+}
+
+// The repetitions go to the other gateway. One whose connection stays open resembles a gateway that is killed later.
+func testRepetitionBeginsWithAnInterruptedAttempt(f *fixture) {
+	for _, test := range []struct {
+		key                                  string
+		isDropped, isSavedEarly, isSavedLate bool
+	}{
+		{"dropped", true, false, false}, {"dropped-after-save", true, true, false}, {"dropped-before-save", true, false, true},
+		{"stalled-after-save", false, true, false},
+	} {
+		f.mustPut(test.key, makeData(1))
+		drop := f.beginFirstAttempt(test.key)
+		if test.isSavedEarly {
+			f.mustPut(test.key, makeData(3))
+		}
+		if test.isDropped {
+			drop()
+		}
+		if f.waitForMarks(test.key, test.isSavedEarly); test.isSavedLate {
+			f.mustPut(test.key, makeData(3))
+		}
+		for attempt := 2; attempt <= 3; attempt++ {
+			if _, err := f.asAttempt(attempt).put(test.key, makeData(2), s3.PutObjectInput{}); test.isSavedEarly || test.isSavedLate {
+				f.requireError(err, http.StatusConflict, "OperationAborted")
+				f.requireContent(test.key, makeData(3))
+			} else {
+				require.NoError(f, err)
+				f.requireContent(test.key, makeData(2))
+			}
+		}
+		drop()
+	}
+}
+
+func testRepetitionBeginsWithARefusedAttempt(f *fixture) {
+	damaged := s3.PutObjectInput{ContentMD5: aws.String("1B2M2Y8AsgTpgAmY7PhCfg==")}
+	for _, key := range []string{"unchanged", "saved"} {
+		f.mustPut(key, makeData(1))
+		_, err := f.withSecondGateway().asAttempt(1).put(key, makeData(2), damaged)
+		f.requireError(err, http.StatusBadRequest, "BadDigest")
+	}
+	time.Sleep(overlapMargin)
+	f.mustPut("saved", makeData(3))
+	f.asAttempt(2).mustPut("unchanged", makeData(2))
+	_, err := f.asAttempt(2).put("saved", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusConflict, "OperationAborted")
+	f.requireContent("saved", makeData(3))
+}
+
+func TestKnownBugRepetitionOfARefusalAtAnotherGatewayBeginsAnew(t *testing.T) {
+	t.Parallel()
+	options := clustertest.Options{Gateways: 2, Controllers: 1, Environment: []string{"OSTRAKA_MAX_REQUESTS=2"}}
+	f := newFixture(t, clustertest.Start(t, options), "film")
+	finish := f.sendWithoutLastByte(f.newFFmpegRequest("file", makeData(3)))
+	_, err := f.asAttempt(1).put("file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusServiceUnavailable, "SlowDown")
+	require.Equal(t, http.StatusOK, finish())
+	f.asAttempt(2).mustPut("file", makeData(2))
+	t.Skip("known bug: only the gateway that has refused an attempt knows when its call began")
+}
+
+// The kernel has the same bytes and the same arrival time as for a request that was sent at once, after the save.
+func testGradualArrivalInAPauseReplacesNoSave(f *fixture) {
+	f.mustPut("unchanged", makeData(1))
+	for _, key := range []string{"unchanged", "saved"} {
+		slow := f.asAttempt(1).withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+			var text bytes.Buffer
+			require.NoError(f, request.Write(&text))
+			f.pauseProcesses("gateway-0")
+			defer f.cluster.Resume("gateway-0")
+			_, err := socket.Write(text.Next(text.Len() - 1))
+			require.NoError(f, err)
+			time.Sleep(overlapMargin)
+			f.withSecondGateway().mustPut("saved", makeData(len(key)))
+			time.Sleep(overlapMargin)
+			_, err = text.WriteTo(socket)
+			return err
+		})
+		if _, err := slow.put(key, makeData(2), s3.PutObjectInput{}); key == "saved" {
+			f.requireError(err, http.StatusServiceUnavailable, "ServiceUnavailable")
+		} else {
+			require.NoError(f, err)
+		}
+	}
+	_, err := f.asAttempt(2).put("saved", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+	f.requireContent("saved", makeData(len("saved")))
+}
