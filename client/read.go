@@ -3,6 +3,8 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/engine"
@@ -90,6 +92,27 @@ func (a *Allocation) Get(ctx context.Context, path string) ([]byte, FileInfo, er
 
 // GetRange returns length bytes from offset, or fewer if the file ends first.
 func (a *Allocation) GetRange(ctx context.Context, path string, offset, length int64) ([]byte, FileInfo, error) {
+	var data []byte
+	var info FileInfo
+	err := a.repeatPrunedRead(path, func() (err error) {
+		data, info, err = a.downloadRange(ctx, path, offset, length)
+		return err
+	})
+	return data, info, err
+}
+
+// repeatPrunedRead calls read again if the current file was replaced and pruned meanwhile, which says nothing about its successor.
+func (a *Allocation) repeatPrunedRead(path string, read func() error) error {
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		if err := read(); !errors.Is(err, ErrVersionPruned) || a.getHandle().GetPinnedVersion() != nil {
+			return err
+		}
+	}
+	return a.wrapError("get", path, fmt.Errorf("%w: the file was replaced during each of %d downloads", ErrUnavailable, maxAttemptCount))
+}
+
+func (a *Allocation) downloadRange(ctx context.Context, path string, offset, length int64) ([]byte, FileInfo, error) {
 	file, err := a.OpenRange(ctx, path, offset, length)
 	if err != nil {
 		return nil, FileInfo{}, err

@@ -93,15 +93,17 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 
 // CommitTo is Commit of a valid operation to a resolved ID. It checks no grant, and frees no blob after an error.
 func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
-	if err := runCommitCheck(ctx, &m.Operation); err != nil {
+	caller, err := runCommitCheck(ctx, &m.Operation)
+	if err != nil {
 		return history.Result{}, err
 	}
 	m.allocation, m.Operation.Author = id, c.author
-	write := m.makeWrite()
-	if !m.Base.startedAt.IsZero() {
-		write.Submission.InitStartTime(c.engine.convertToElapsed(m.Base.startedAt))
+	result, err := c.submitMutation(ctx, m)
+	if err == nil && result.IsRepetition && caller.MayReuseID {
+		// That result is another call's.
+		m.Operation.Request = history.Request{}
+		result, err = c.submitMutation(ctx, m)
 	}
-	result, err := c.commitWrite(ctx, c.engine.router, write)
 	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
 		err = ConvertStatus(history.Status(status))
 	} else if err == nil && result.Status != history.StatusOK {
@@ -110,6 +112,14 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 		err = newAlreadyAppliedError(&result)
 	}
 	return result, err
+}
+
+func (c Call) submitMutation(ctx context.Context, m *Mutation) (history.Result, error) {
+	write := m.makeWrite()
+	if !m.Base.startedAt.IsZero() {
+		write.Submission.InitStartTime(c.engine.convertToElapsed(m.Base.startedAt))
+	}
+	return c.commitWrite(ctx, c.engine.router, write)
 }
 
 func (m *Mutation) makeWrite() router.Write {

@@ -17,6 +17,8 @@ type Caller struct {
 	// RequestID, unless it is zero, is equal in all attempts of the client's call. The call then writes each path at most once.
 	RequestID cluster.UniqueID
 	Attempt   uint32
+	// MayReuseID means that this attempt begins a call, and that an earlier call may have had its RequestID.
+	MayReuseID bool
 	// HasLeft means that the client no longer waits, and so may have saved again. See history.Operation.IsUnattended.
 	HasLeft bool
 }
@@ -30,10 +32,10 @@ func WithCommitCheck(ctx context.Context, check func() (Caller, error)) context.
 }
 
 // runCommitCheck also sets the fields of operation that describe its caller.
-func runCommitCheck(ctx context.Context, operation *history.Operation) error {
+func runCommitCheck(ctx context.Context, operation *history.Operation) (Caller, error) {
 	check, found := ctx.Value(commitCheckKey{}).(func() (Caller, error))
 	if !found {
-		return nil
+		return Caller{}, nil
 	}
 	caller, err := check()
 	operation.IsUnattended = caller.HasLeft
@@ -41,7 +43,7 @@ func runCommitCheck(ctx context.Context, operation *history.Operation) error {
 		operation.Request = history.Request{ID: caller.RequestID, Attempt: caller.Attempt}
 		operation.Request.ID.Sequence ^= xxh3.HashStringSeed(operation.Changes[0].Path, caller.RequestID.Origin)
 	}
-	return err
+	return caller, err
 }
 
 // AlreadyAppliedError ends a write, without any effect, because another attempt with its Caller.RequestID has succeeded.

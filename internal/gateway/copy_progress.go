@@ -76,7 +76,7 @@ func (k *keepAlive) sendIfDue() {
 	isBotocore := strings.Contains(userAgent, "Botocore/") || strings.Contains(userAgent, "aws-cli/")
 	// Other clients, such as s3fs, may take status 200 for success without reading the body.
 	isAWSClient := isBotocore || strings.Contains(userAgent, "aws-sdk-")
-	switch isCpp := strings.Contains(userAgent, "aws-sdk-cpp"); {
+	switch isCpp := strings.Contains(userAgent, cppUserAgent); {
 	case oldCppUserAgent.MatchString(userAgent):
 		// A timeout is safe, but after a false success pyarrow's move deletes the source.
 	case isCpp && k.hasMovedData && elapsed > cppEarlyHeaderDelay:

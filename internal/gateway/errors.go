@@ -50,6 +50,7 @@ var clientErrors = []struct {
 	{client.ErrOutcomeUnknown, &apiError{http.StatusInternalServerError, "InternalError", ""}},
 	{client.ErrAllocationNotFound, &apiError{http.StatusNotFound, "NoSuchBucket", "the specified bucket does not exist"}},
 	{client.ErrUploadNotFound, &apiError{http.StatusNotFound, "NoSuchUpload", "the upload does not exist, or is completed or aborted"}},
+	{client.ErrVersionPruned, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "the object was replaced during the request"}},
 	{client.ErrNotFound, errNoSuchKey},
 	{client.ErrConditionFailed, errPreconditionFailed},
 	{client.ErrAllocationExists, &apiError{http.StatusConflict, "BucketAlreadyOwnedByYou", "the bucket already exists"}},

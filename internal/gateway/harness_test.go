@@ -59,6 +59,7 @@ func TestS3(t *testing.T) {
 		{"pooled-ffmpeg-puts", testFFmpegPutsOnPooledConnectionsAreStored}, {"proxied-ffmpeg-puts", testFFmpegPutsOfTwoMachinesConflict},
 		{"interrupted-attempt", testRepetitionBeginsWithAnInterruptedAttempt}, {"refused-attempt", testRepetitionBeginsWithARefusedAttempt},
 		{"gradual-arrival", testGradualArrivalInAPauseReplacesNoSave}, {"hidden-attributes", testMetadataCopyKeepsHiddenAttributes},
+		{"reused-invocation", testReusedInvocationIDBeginsANewCall}, {"duplicated-refusal", testRefusalHoldsForAProxysCopy},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

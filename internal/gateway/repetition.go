@@ -22,6 +22,7 @@ const (
 	invocationHeader = "amz-sdk-invocation-id"
 	// attemptHeader has the form "attempt=2; max=3".
 	attemptHeader = "amz-sdk-request"
+	cppUserAgent  = "aws-sdk-cpp"
 )
 
 var errReusedInvocation = &apiError{
@@ -43,6 +44,12 @@ func (r *request) deriveRequestID() cluster.UniqueID {
 	}
 	sum := sha256.Sum256(input)
 	return cluster.ParseUniqueKey(sum[:cluster.UniqueKeyLength])
+}
+
+// mayReuseID reports whether a result that is recorded for this first attempt may be another call's. The SDK for C++ draws its IDs
+// from a pseudorandom generator, which each forked process copies. The ID of a multipart upload is unique.
+func (r *request) mayReuseID() bool {
+	return r.attempt == 1 && strings.Contains(r.Header.Get("user-agent"), cppUserAgent) && !r.hasParameter("uploadId")
 }
 
 // parseAttempt returns 1 for a first attempt, and if text does not tell.
@@ -75,16 +82,28 @@ func (r *request) settleAttempts(key string, err error) error {
 		// A repetition at any gateway must not replace the save that may have overlapped this attempt.
 		return cmp.Or(r.getHandle().BeginCall().CancelCall(r.ctx, key, r.requestID), err)
 	}
-	if r.attempt <= 1 || errors.As(err, new(*engine.AlreadyAppliedError)) || isRetryable(err) {
+	// A proxy repeats a request without counting it. Its copy of a first attempt matters only if the refusal may not last.
+	if errors.As(err, new(*engine.AlreadyAppliedError)) || isRetryable(err) || (r.attempt == 1 && (r.mayReuseID() || !isStateRefusal(err))) {
 		return err
 	}
-	if cancelErr := r.getHandle().BeginCall().CancelAttempts(r.ctx, key); cancelErr != nil {
-		if errors.Is(cancelErr, client.ErrNoSpace) {
-			return markOutcomeUnknown(cancelErr)
-		}
+	switch cancelErr := r.getHandle().BeginCall().CancelAttempts(r.ctx, key); {
+	case cancelErr == nil:
+		return err
+	case r.attempt == 1 && !errors.As(cancelErr, new(*engine.AlreadyAppliedError)):
+		// Nothing shows that a copy exists, and a full cluster must still answer 507.
+		return err
+	case errors.Is(cancelErr, client.ErrNoSpace):
+		return markOutcomeUnknown(cancelErr)
+	default:
 		return cancelErr
 	}
-	return err
+}
+
+// isStateRefusal reports whether the same request could succeed after a change of the bucket.
+func isStateRefusal(err error) bool {
+	status := convertError(err).status
+	return status == http.StatusNotFound || status == http.StatusPreconditionFailed ||
+		errors.Is(err, client.ErrNoSpace) || errors.Is(err, client.ErrReadOnly)
 }
 
 func isRetryable(err error) bool {

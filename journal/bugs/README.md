@@ -211,3 +211,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An SDK's repetition replaced a save that had overlapped its first attempt](repetition-began-anew.md)
 - [A request that arrived gradually at a paused gateway replaced a save](gradual-arrival-at-paused-gateway.md)
 - [A metadata copy erased extended attributes](metadata-copy-erased-attributes.md)
+- [A forked process's write was taken for a repetition](forked-sdk-reuses-invocation-id.md)
+- [A refused write was applied later, through a proxy's copy](refused-write-applied-by-proxy-copy.md)
+- [A download of a replaced object got "no such key"](pruned-read-denied-key.md)
