@@ -44,8 +44,9 @@ func testLockCoversAllNodes(t *testing.T, f *fixture) {
 }
 
 // pinToOneProcessor makes the kernel reuse the address of a closed file, which is the owner of its locks, for the next open.
-func pinToOneProcessor(t *testing.T) {
-	runtime.LockOSThread() // The thread ends with the test.
+// The caller must call unpin, because the end of a locked thread would stop the mounts that it has started for other tests.
+func pinToOneProcessor(t *testing.T) (unpin func()) {
+	runtime.LockOSThread()
 	var permitted, selected unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &permitted))
 	for index := 0; selected.Count() == 0; index++ {
@@ -54,6 +55,10 @@ func pinToOneProcessor(t *testing.T) {
 		}
 	}
 	require.NoError(t, unix.SchedSetaffinity(0, &selected))
+	return func() {
+		defer runtime.UnlockOSThread()
+		require.NoError(t, unix.SchedSetaffinity(0, &permitted))
+	}
 }
 
 // testReusedOwner delays the release of a closed file's lock by the save of a mapping.
@@ -62,7 +67,7 @@ func testReusedOwner(t *testing.T, f *fixture) {
 	f.PutFile("lock", nil)
 	f.PutFile("data", make([]byte, dataSize))
 	theirs := f.second.openFile("lock", os.O_RDWR)
-	pinToOneProcessor(t)
+	defer pinToOneProcessor(t)()
 	for round := range 5 {
 		closed, data, content := f.first.openFile("lock", os.O_RDWR), f.first.openFile("data", os.O_RDWR), makeText(fmt.Sprint(round), dataSize)
 		require.NoError(t, lockFile(closed, unix.LOCK_EX))
