@@ -8,9 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
-	"math/rand/v2"
 
-	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
@@ -66,6 +64,13 @@ func (e *Edit) readBase() error {
 	}
 	e.file, e.base = result.Answer.File, content.NewVersion(e.store.MakeSource(result.Answer.Version), result.Answer.File.Extents)
 	return nil
+}
+
+// isBaseReplaced tells a base that a later save has let the members prune from one that is unavailable. It is false without a quorum.
+func (e *Edit) isBaseReplaced() bool {
+	current := *e
+	err := current.readBase()
+	return errors.Is(err, ErrConcurrentWrite) || (err == nil && current.file.ContentVersion != e.file.ContentVersion)
 }
 
 func (e *Edit) wrapError(err error) error { return e.allocation.wrapError("edit", e.path, err) }
@@ -141,7 +146,7 @@ func (e *Edit) Commit(condition Condition) (WriteResult, error) {
 		if err := e.checkStartTime(condition); err != nil {
 			return WriteResult{}, e.wrapError(err)
 		}
-		result, err := e.commitDraft(condition, false)
+		result, err := e.commitDraft(condition, nil)
 		if !errors.Is(err, errOtherAttributes) {
 			return result, e.wrapError(err)
 		}
@@ -166,12 +171,16 @@ func (e *Edit) checkStartTime(condition Condition) error {
 	return e.store.Handle.BeginCall().CheckUnchanged(e.store.Lifetime, e.store.Allocation, e.path, e.file.Version)
 }
 
-func (e *Edit) commitDraft(condition Condition, isAppend bool) (WriteResult, error) {
+// commitDraft takes a ticket only for an append.
+func (e *Edit) commitDraft(condition Condition, ticket *engine.AppendTicket) (WriteResult, error) {
 	if e.draft == nil {
 		return WriteResult{}, fs.ErrClosed
 	}
 	ctx, size := e.store.Lifetime, e.draft.GetSize()
 	prepared, err := e.draft.Prepare(ctx, e.base)
+	if errors.Is(err, ErrUnavailable) && e.isBaseReplaced() {
+		err = ErrConcurrentWrite
+	}
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -180,7 +189,10 @@ func (e *Edit) commitDraft(condition Condition, isAppend bool) (WriteResult, err
 	callerConditionCount := len(m.Operation.Conditions)
 	content.Base{FileID: e.file.ID, ContentVersion: e.file.ContentVersion, Version: e.file.Version}.AddConditions(&m.Mutation, e.path)
 	attributes := posixattr.Metadata{}.EncodeForNewContent(e.path, engine.DecodeAttributes(e.file.Attributes))
-	prepared.AddTo(&m.Mutation, history.Change{Path: e.path, Source: e.path, FileID: e.file.ID, IsAppend: isAppend}, attributes)
+	prepared.AddTo(&m.Mutation, history.Change{Path: e.path, Source: e.path, FileID: e.file.ID, IsAppend: ticket != nil}, attributes)
+	if ticket != nil {
+		ticket.AddTo(&m.Mutation)
+	}
 	result, err := e.store.Handle.BeginCall().CommitConditional(ctx, e.store.Allocation, &m.Mutation, 0)
 	if result.Status == history.StatusConditionFailed && int(result.Index) >= callerConditionCount {
 		if err = ErrConcurrentWrite; content.HasOtherAttributes(m.Operation.Conditions[result.Index]) {
@@ -194,32 +206,4 @@ func (e *Edit) commitDraft(condition Condition, isAppend bool) (WriteResult, err
 	e.draft = nil
 	result.Size, result.ETag = size, cmp.Or(result.ETag, prepared.Body.Content.ETag)
 	return makeCopyResult(&result).WriteResult, nil
-}
-
-// Append adds body to the end of an existing file, atomically. It conflicts with no other append or edit, and
-// files that are open on a mount follow it. It returns ErrConcurrentWrite if another file takes the path meanwhile.
-func (a *Allocation) Append(ctx context.Context, path string, body io.Reader, condition Condition) (WriteResult, error) {
-	e, err := a.Edit(ctx, path)
-	if err != nil {
-		return WriteResult{}, err
-	}
-	defer e.Abort()
-	if _, err := io.Copy(io.NewOffsetWriter(e, e.file.Size), body); err != nil {
-		return WriteResult{}, a.wrapError("append to", path, err)
-	}
-	for {
-		if err := e.checkStartTime(condition); err != nil {
-			return WriteResult{}, a.wrapError("append to", path, err)
-		}
-		result, err := e.commitDraft(condition, true)
-		if !errors.Is(err, ErrConcurrentWrite) {
-			return result, a.wrapError("append to", path, err)
-		}
-		wait.Sleep(ctx, rand.N(content.MaxAppendBackoff))
-		previousSize := e.file.Size
-		if err := e.readBase(); err != nil {
-			return WriteResult{}, a.wrapError("append to", path, err)
-		}
-		e.draft.ReplacePrefix(previousSize, e.base)
-	}
 }

@@ -22,6 +22,8 @@ func TestEditsAppendsAndLocks(t *testing.T) {
 		"edit": testEdit, "appends": testConcurrentAppends, "lock": testLockFencesWrites,
 		"replaced-lock": testWaiterLocksCurrentFile, "copy-lock": testCopyChecksSourceLock, "failed-grant": testFailedGrantIsUndone,
 		"edit-start": testEditConflictsSinceStartTime, "edit-attributes": testEditKeepsConcurrentAttributes,
+		"append-cost": testAppendsTakeFewVersions, "slow-append": testSlowAppendGetsItsTurn, "dead-appender": testDeadTicketsAreEvicted,
+		"pruned-base": testAppendOutlastsItsBase,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}

@@ -115,7 +115,7 @@ type LockInfo struct {
 func (a *Allocation) ListLocks(ctx context.Context) iter.Seq2[LockInfo, error] {
 	return func(yield func(LockInfo, error) bool) {
 		names := authorNames{control: a.getEngine().GetControl(), names: map[string]string{}}
-		query := history.Query{Kind: history.QueryLocks, LastFileID: math.MaxUint64}
+		query := history.Query{Kind: history.QueryLocks, LastFileID: engine.MaxFileID}
 		for hasMore := true; hasMore; {
 			answer, err := a.beginCall().RunQuery(ctx, query)
 			if err != nil {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -120,6 +122,9 @@ func makeLogOperation(operation *history.Operation, result *history.Result) LogO
 	changes := operation.Changes
 	if changes[0].Kind == history.ChangeCompleteUpload && changes[len(changes)-1].IsForConflictMarker() {
 		changes = changes[:1]
+	}
+	if index := slices.IndexFunc(changes, engine.IsQueueChange); index > 0 {
+		changes = changes[:index]
 	}
 	logged := LogOperation{
 		Author: operation.Author, Result: "applied", FileCount: int(result.FileCount), Changes: make([]LogChange, len(changes)),

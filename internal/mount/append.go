@@ -18,28 +18,91 @@ import (
 const (
 	// appendDelay is how long appended bytes wait for a close. With cacheTimeout, other mounts see them within 5 s.
 	appendDelay = 2 * time.Second
-	// maxSplitDelay is how much longer they wait for the remainder of a write, which another mount's append must not precede.
-	maxSplitDelay = time.Second
+	// A save waits for the remainder of a write until none has arrived for remainderTimeout, and at most for maxSplitDelay.
+	remainderTimeout = time.Second
+	maxSplitDelay    = 10 * time.Second
 )
 
 // appendState is the part of an edit that only writes with O_APPEND use.
 type appendState struct {
 	// isAppend means that the edit only adds to the end of the stored file, so it applies to any version of it.
-	isAppend    bool
-	appendTimer *time.Timer
-	// mayBeSplit means that the last write may be only a part of its system call.
-	mayBeSplit bool
+	isAppend bool
+	// isRefusedAppend means that the edit was an append to a file that has lost its name. It never replaces the next file of that name.
+	isRefusedAppend bool
+	appendTimer     *time.Timer
+	// split is nil unless the last write may be only a part of its system call.
+	split *splitWrite
+	// ticket is nil except during commitAppend.
+	ticket *engine.AppendTicket
+}
+
+// splitWrite identifies a request after which another mount's append could land inside one write.
+type splitWrite struct {
+	handle   *fileHandle
+	writer   process
+	threadID uint32
+	// callCount is thread.callCount at the request.
+	callCount uint64
+}
+
+// bypassCacheForAppends gives a new handle with O_APPEND direct I/O. The kernel splits a cached write at a page boundary,
+// and keeps its bytes at an offset that another mount's append may change. The caller holds the mutex.
+func (f *fileSystem) bypassCacheForAppends(h *fileHandle, flags uint32, out *fuse.OpenOut) {
+	if h.isWritable && flags&(syscall.O_APPEND|syscall.O_DSYNC) == syscall.O_APPEND && f.supportsDirectIO() {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	h.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
+	h.hasDirectReads = h.isDirect
 }
 
 // locateWrite returns the offset in e of a write of size bytes. The caller holds the lock of n.
 func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, size int, isAppend bool) int64 {
-	// The kernel splits a cached write at a page boundary, and any write at the size of a request.
-	e.mayBeSplit = (in.Offset+uint64(size))%uint64(os.Getpagesize()) == 0 || size > maxRequestSize-os.Getpagesize()
-	if isAppend && int64(in.Offset) != e.size {
-		go f.invalidatePages(n)
-		return e.size
+	if e.split = nil; !isAppend {
+		return int64(in.Offset)
 	}
-	return int64(in.Offset)
+	// The kernel splits any write at the size of a request.
+	h, pageSize := f.getHandle(in.Fh), os.Getpagesize()
+	if size > maxRequestSize-pageSize || (!h.isDirect && (in.Offset+uint64(size))%uint64(pageSize) == 0) {
+		e.split = &splitWrite{h, f.threads.findProcess(&in.InHeader), in.Pid, f.threads.getCallCount(in.Pid)}
+	}
+	if int64(in.Offset) != e.size {
+		go f.invalidatePages(n)
+	}
+	return e.size
+}
+
+// findSplitWrite returns nil if the edit of n certainly ends with a whole write, or is no append.
+// h and writer are those of saveFile. The caller holds the lock of n.
+func (f *fileSystem) findSplitWrite(n *node, h *fileHandle, writer *process) *splitWrite {
+	if n.edit == nil || !n.edit.isAppend || n.edit.split == nil {
+		return nil
+	}
+	split := n.edit.split
+	// A program may close its descriptor in another thread than that of its write.
+	if isOwnSave := h == split.handle && (writer == nil || *writer == split.writer); isOwnSave {
+		return nil
+	}
+	if f.threads.getCallCount(split.threadID) != split.callCount {
+		return nil
+	}
+	return split
+}
+
+// acquireLockBetweenWrites is node.acquireLock for a save, which must not publish a part of a write with O_APPEND.
+func (f *fileSystem) acquireLockBetweenWrites(ctx context.Context, n *node, h *fileHandle, writer *process) error {
+	var awaited *splitWrite
+	for startedAt, awaitedSince := time.Now(), time.Now(); ; wait.Sleep(ctx, time.Millisecond) {
+		if err := n.acquireLock(ctx); err != nil {
+			return err
+		}
+		if split := f.findSplitWrite(n, h, writer); split != awaited {
+			awaited, awaitedSince = split, time.Now()
+		}
+		if awaited == nil || time.Since(awaitedSince) > remainderTimeout || time.Since(startedAt) > maxSplitDelay {
+			return nil
+		}
+		n.releaseLock()
+	}
 }
 
 // scheduleAppends follows a write with O_APPEND to e. The caller holds both locks of n.
@@ -51,14 +114,8 @@ func (f *fileSystem) scheduleAppends(n *node, e *edit) {
 
 // publishAppends saves e, unless a close has. After a failure it tries again later.
 func (f *fileSystem) publishAppends(n *node, e *edit) {
-	for startedAt := time.Now(); ; wait.Sleep(f.lifetime, time.Millisecond) {
-		if n.acquireLock(f.lifetime) != nil {
-			return
-		}
-		if !e.mayBeSplit || time.Since(startedAt) > maxSplitDelay {
-			break
-		}
-		n.releaseLock()
+	if f.acquireLockBetweenWrites(f.lifetime, n, nil, nil) != nil {
+		return
 	}
 	defer n.releaseLock()
 	if n.edit == e && f.saveEdit(n) != nil && n.edit == e && e.writeFailure == nil {
@@ -66,9 +123,68 @@ func (f *fileSystem) publishAppends(n *node, e *edit) {
 	}
 }
 
+// publishReadAppends precedes a read of n up to the offset end. Another mount's append moves unsaved appends,
+// so a reader that had passed them would get them twice, and miss the other bytes.
+func (f *fileSystem) publishReadAppends(ctx context.Context, n *node, end int64) error {
+	var isNeeded bool
+	isRead := func() {
+		isNeeded = n.edit != nil && n.edit.isAppend && min(end, n.edit.size) > n.entry.size && !n.isUnlinked
+	}
+	if f.runLocked(isRead); !isNeeded {
+		return nil
+	}
+	if err := n.acquireLock(ctx); err != nil {
+		return err
+	}
+	// The remainder of a cached write may be waiting for a page of this read, so the read cannot wait for it.
+	if f.runLocked(isRead); !isNeeded || n.edit.hasFailed || f.findSplitWrite(n, nil, nil) != nil {
+		n.releaseLock()
+		return nil
+	}
+	return runInBackground(ctx, func() error {
+		defer n.releaseLock()
+		_ = f.saveEdit(n) // The writer gets the error.
+		return nil
+	})
+}
+
 // commitAppend stores an edit with isAppend. After engine.ErrConditionFailed, commitEdit treats it as a conflict.
 func (f *fileSystem) commitAppend(ctx context.Context, n *node) error {
-	return f.commitIfUnchanged(ctx, n)
+	v, e := n.volume, n.edit
+	file := engine.LockOptions{Allocation: v.Allocation, Timeout: v.Timeout}
+	f.runLocked(func() { file.FileID, file.Path = n.entry.fileID, n.getPath() })
+	err := v.Handle.RepeatAppend(ctx, file, func(ticket *engine.AppendTicket) error {
+		e.ticket = ticket
+		defer func() { e.ticket = nil }()
+		err := f.commitDraft(ctx, n, replaceBase)
+		if errors.Is(err, engine.ErrConditionFailed) {
+			return engine.ErrConcurrentWrite
+		}
+		return err
+	}, func() (bool, error) { return f.rebaseAppend(ctx, n) })
+	e.isRefusedAppend = errors.Is(err, engine.ErrConditionFailed)
+	return err
+}
+
+// rebaseAppend moves the edit of n to the end of its file's current version. It returns engine.ErrConditionFailed if the name has another.
+func (f *fileSystem) rebaseAppend(ctx context.Context, n *node) (hasChanged bool, _ error) {
+	current, err := f.readOwnName(ctx, n)
+	if err != nil {
+		return false, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case current.fileID != n.entry.fileID:
+		return false, engine.ErrConditionFailed
+	case current.stamp == n.entry.stamp:
+		n.updateEntry(&current)
+		return false, nil
+	default:
+		n.adoptVersion(&current)
+		go f.invalidatePages(n)
+		return true, nil
+	}
 }
 
 // dropUncertainAppends follows a failed save, because a repetition could add the same bytes again. The caller holds the lock of n.

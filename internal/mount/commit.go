@@ -19,6 +19,8 @@ import (
 const (
 	// maxSavedMemoryBytes bounds the inline content that an open file keeps from its own saves, before it reads their blob IDs.
 	maxSavedMemoryBytes = 4 << 20
+	// maxSaveBackoff bounds the random delay of a save that a change of the file's attributes has preceded.
+	maxSaveBackoff = 10 * time.Millisecond
 )
 
 // replacement is what a save may replace.
@@ -36,7 +38,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	e := n.edit
 	if !e.isOutdated || e.size == 0 && n.entry.size == 0 {
 		commit := f.commitIfUnchanged
-		if e.isAppend {
+		if e.isAppend && e.size > 0 {
 			commit = f.commitAppend
 		}
 		if err := commit(ctx, n); !errors.Is(err, engine.ErrConditionFailed) {
@@ -48,7 +50,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	if state.Settings.LastWriterWins {
+	if state.Settings.LastWriterWins && !e.isRefusedAppend {
 		for _, replaced := range []replacement{replaceAnyVersion, replaceAnyFile} {
 			if err := f.commitDraft(ctx, n, replaced); !errors.Is(err, engine.ErrConditionFailed) {
 				return err
@@ -69,12 +71,12 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		case e.shared.source != nil && !hasOtherAttributes(err):
 			f.runLocked(func() { e.shared = sharedContent{} })
 			continue
-		case !e.isAppend && e.size > 0 && !hasOtherAttributes(err):
+		case e.size > 0 && !hasOtherAttributes(err):
 			return err
 		case attemptCount > 1 && time.Now().After(deadline):
 			return fmt.Errorf("%w: other changes preceded each of %d attempts", engine.ErrUnavailable, attemptCount)
 		case attemptCount > 1:
-			wait.Sleep(ctx, rand.N(content.MaxAppendBackoff))
+			wait.Sleep(ctx, rand.N(maxSaveBackoff))
 		}
 		current, readErr := f.readOwnName(ctx, n)
 		if readErr != nil {
@@ -160,6 +162,9 @@ func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced 
 		m.AddCondition(e.shared.sourceStamp.makeCondition(change.Source))
 	}
 	prepared.AddTo(m, change, posixattr.Metadata{ModTime: e.modTime}.EncodeForNewContent(path, n.getAttributes()))
+	if e.ticket != nil {
+		e.ticket.AddTo(m)
+	}
 }
 
 // applySave ends the edit of n after its commit. The caller holds both locks.

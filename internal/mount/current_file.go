@@ -122,7 +122,8 @@ func (f *fileSystem) bypassOutdatedCache(h *fileHandle, out *fuse.OpenOut) {
 	}
 	n.hasOutdatedSize = false
 	out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
-	if h.hasDirectReads = !h.isWritable && f.supportsDirectIO(); h.hasDirectReads {
+	if !h.isWritable && f.supportsDirectIO() {
+		h.hasDirectReads = true
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 }

@@ -38,6 +38,8 @@ type fileHandle struct {
 	isFenced bool
 	// hasDirectReads means that reads bypass the kernel's pages and size. It never changes after the open.
 	hasDirectReads bool
+	// isDirect means that writes bypass the kernel's pages. It never changes after the open.
+	isDirect bool
 	handleLocks
 }
 
@@ -114,6 +116,7 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
+	f.bypassCacheForAppends(h, flags, out)
 	return h
 }
 

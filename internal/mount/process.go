@@ -56,6 +56,8 @@ type thread struct {
 	reopening          reopening
 	// refusedOpcode, unless 0, is that of a call with a conflict, whose repetition has not arrived yet.
 	refusedOpcode uint32
+	// callCount is the number of requests that cannot be a part of a write.
+	callCount uint64
 }
 
 // threadTable is safe for concurrent use.
@@ -80,6 +82,11 @@ func (t *threadTable) updateThread(threadID uint32, update func(*thread)) {
 	}
 	found.usedAt = now
 	update(found)
+}
+
+func (t *threadTable) getCallCount(threadID uint32) (callCount uint64) {
+	t.updateThread(threadID, func(sender *thread) { callCount = sender.callCount })
+	return callCount
 }
 
 // findProcess returns the process of a request's thread. All processes outside the mount's PID namespace have ID 0.

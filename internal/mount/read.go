@@ -19,7 +19,11 @@ func clipBuffer(buffer []byte, offset, fileSize int64) []byte {
 func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		h := f.getHandle(in.Fh)
-		if err := f.followAppends(ctx, h, int64(in.Offset)+int64(in.Size)); err != nil {
+		end := int64(in.Offset) + int64(in.Size)
+		if err := f.publishReadAppends(ctx, n, end); err != nil {
+			return err
+		}
+		if err := f.followAppends(ctx, h, end); err != nil {
 			return err
 		}
 		buffer, err = f.readFile(ctx, n, h, buffer[:in.Size], int64(in.Offset))

@@ -20,6 +20,8 @@ const (
 	signalPollInterval = 100 * time.Millisecond
 	// waitingLockOpcode is FUSE_SETLKW, which programs do interrupt.
 	waitingLockOpcode = 33
+	// These are FUSE_READ and FUSE_WRITE.
+	readOpcode, writeOpcode = 15, 16
 	// These are FUSE_UNLINK, FUSE_RENAME and FUSE_RENAME2.
 	unlinkOpcode, renameOpcode, flaggedRenameOpcode = 10, 12, 45
 	// errOutdatedNode makes the kernel look up the paths of a system call again, and repeat it once.
@@ -58,6 +60,10 @@ func (f *fileSystem) serveRequest(
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	threadID, n := header.Pid, f.getNode(header.NodeId)
+	// A write may read its buffer from a mapping. Threads outside the mount's PID namespace all have ID 0.
+	if header.Opcode != readOpcode && header.Opcode != writeOpcode && threadID != 0 {
+		f.threads.updateThread(threadID, func(sender *thread) { sender.callCount++ })
+	}
 	delay, signals := interruptDelay, uint64(interruptingSignals)
 	if header.Opcode == waitingLockOpcode {
 		delay, signals = signalPollInterval, lockInterruptingSignals

@@ -52,7 +52,7 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 	if !needsSave() {
 		return failure
 	}
-	if err := n.acquireLock(ctx); err != nil {
+	if err := f.acquireLockBetweenWrites(ctx, n, h, writer); err != nil {
 		return err
 	}
 	if !needsSave() {

@@ -7,6 +7,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 
 - [A resumed gateway applied writes that their clients had abandoned](abandoned-s3-write.md)
 - [An absent key stopped the node, and a different one stayed](absent-and-different-keys.md)
+- [Appends starved, collapsed, or failed with their base](appends-starve.md)
 - [A backup replaced a symbolic link](backup-replaced-link.md)
 - [A write that waited at its coordinator replaced later saves](base-version-after-wait.md)
 - [A batch recreates a file whose deletion has no record](batch-beyond-retained-log.md)
@@ -189,6 +190,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Removed and superseded processes voted and acknowledged](superseded-processes.md)
 - [A write key could see a batch from before its grant](tail-before-grant.md)
 - [Test clusters found their reserved ports in use](test-port-collision.md)
+- [An append was torn, read at a wrong offset, or replaced a new log](torn-and-replacing-appends.md)
 - [A scan ended early, and a rebuilt member lacked files](truncated-scans.md)
 - [Two owners held one exclusive lock](two-holders-of-one-lock.md)
 - [Two recent disk images rolled back an acknowledged deletion](two-old-disks.md)

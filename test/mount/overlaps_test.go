@@ -26,7 +26,9 @@ func TestOverlaps(t *testing.T) {
 		"RemovalAfterRefusal": testRemovalAfterRefusal, "DirectoryRenameDuringSave": testDirectoryRenameDuringSave,
 		"CloseAfterFailedUnlock": testCloseAfterFailedUnlock, "UnlockFollowsRelease": testUnlockFollowsRelease,
 		"LockOfDeletedFile": testLockOfDeletedFile, "LockOfRenamedFile": testLockOfRenamedFile,
-		"OpenAfterConcurrentCreation": testOpenAfterConcurrentCreation,
+		"OpenAfterConcurrentCreation": testOpenAfterConcurrentCreation, "AppendNeverReplaces": testAppendNeverReplaces,
+		"CloseTearsNoAppend": testCloseTearsNoAppend, "ReaderSeesFinalOffsets": testReaderSeesFinalOffsets,
+		"AppendOutlastsItsBase": testAppendOutlastsItsBase,
 	})
 }
 

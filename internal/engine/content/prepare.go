@@ -2,7 +2,6 @@ package content
 
 import (
 	"context"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/engine"
@@ -11,9 +10,6 @@ import (
 
 // maxResentBytes is the unchanged content that the save of a small file sends again, at least, so that it remains one blob.
 const maxResentBytes = 32 << 10
-
-// MaxAppendBackoff bounds the random delay of an append that another one has preceded.
-const MaxAppendBackoff = 10 * time.Millisecond
 
 // Prepared is a draft that is ready to commit. It is valid until the draft changes.
 type Prepared struct {

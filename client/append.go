@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"io"
+
+	"github.com/picoleta/ostraka/internal/engine"
+)
+
+// Append adds body to the end of an existing file, atomically. It conflicts with no other append or edit, and
+// files that are open on a mount follow it. It returns ErrConcurrentWrite if another file takes the path meanwhile.
+// Appends that compete for one file take turns, in the order of their arrival.
+func (a *Allocation) Append(ctx context.Context, path string, body io.Reader, condition Condition) (WriteResult, error) {
+	e, err := a.Edit(ctx, path)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	defer e.Abort()
+	if _, err := io.Copy(io.NewOffsetWriter(e, e.file.Size), body); err != nil {
+		return WriteResult{}, a.wrapError("append to", path, err)
+	}
+	if err := e.checkStartTime(condition); err != nil {
+		return WriteResult{}, a.wrapError("append to", path, err)
+	}
+	var result WriteResult
+	file := engine.LockOptions{Allocation: e.store.Allocation, FileID: e.file.ID, Path: path}
+	// The wait for a turn does not count towards the edit's deadline.
+	err = a.getHandle().RepeatAppend(ctx, file, func(ticket *engine.AppendTicket) (err error) {
+		result, err = e.commitDraft(condition, ticket)
+		return err
+	}, func() (bool, error) { return e.rebaseAppend(condition) })
+	return result, a.wrapError("append to", path, err)
+}
+
+// rebaseAppend moves the appended bytes to the end of the file's current version.
+func (e *Edit) rebaseAppend(condition Condition) (hasChanged bool, _ error) {
+	previous := e.file
+	if err := e.readBase(); err != nil {
+		return false, err
+	}
+	e.draft.ReplacePrefix(previous.Size, e.base)
+	return e.file.ContentVersion != previous.ContentVersion, e.checkStartTime(condition)
+}
