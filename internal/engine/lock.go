@@ -143,7 +143,7 @@ func (l *Lock) waitForRange(
 				return ErrLocked
 			}
 			wait.Sleep(ctx, rand.N(interval))
-			holder, err := l.FindConflict(ctx, added)
+			holder, err := l.findConflict(ctx, added)
 			if err = cmp.Or(ctx.Err(), err); err != nil {
 				return err
 			}
@@ -157,8 +157,26 @@ func (l *Lock) ReleaseRange(ctx context.Context, first, last uint64) error {
 	return l.changeRanges(ctx, func(ranges []history.LockRange) []history.LockRange { return removeLockRange(ranges, first, last) })
 }
 
-// FindConflict returns the most recently renewed lock of another owner that excludes tested, with only that range, or nil.
-func (l *Lock) FindConflict(ctx context.Context, tested history.LockRange) (holder *history.Lock, err error) {
+// FindLiveConflict returns a lock of another owner that excludes tested, with only that range, or nil.
+// The members' clocks decide whether it has expired, as they would for an acquisition.
+func (l *Lock) FindLiveConflict(ctx context.Context, tested history.LockRange) (*history.Lock, error) {
+	holder, err := l.findConflict(ctx, tested)
+	if holder == nil {
+		return nil, err
+	}
+	var now time.Time
+	err = RepeatWhileUnavailable(ctx, l.options.Timeout, func() (err error) {
+		now, err = l.handle.engine.readGroupTime(ctx, l.options.Allocation)
+		return err
+	})
+	if err != nil || holder.IsExpiredAt(now.UnixNano()) {
+		return nil, err
+	}
+	return holder, nil
+}
+
+// findConflict returns the most recently renewed lock of another owner that excludes tested, with only that range, or nil.
+func (l *Lock) findConflict(ctx context.Context, tested history.LockRange) (holder *history.Lock, err error) {
 	locks, err := l.handle.readLocks(ctx, &l.options)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
@@ -62,8 +63,10 @@ func (c Call) ReadGroupTime(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	now, err := wait.ForCallback(ctx, func(done func(int64, error)) {
-		c.engine.router.GetCoordinator(entry.ID).ReadGroupTime(done)
-	})
+	return c.engine.readGroupTime(ctx, entry.ID)
+}
+
+func (e *Engine) readGroupTime(ctx context.Context, id cluster.AllocationID) (time.Time, error) {
+	now, err := wait.ForCallback(ctx, func(done func(int64, error)) { e.router.GetCoordinator(id).ReadGroupTime(done) })
 	return time.Unix(0, now), err
 }

@@ -51,8 +51,8 @@ func (f *fileSystem) bypassCacheForAppends(h *fileHandle, flags uint32, out *fus
 	if h.isWritable && flags&(syscall.O_APPEND|syscall.O_DSYNC) == syscall.O_APPEND && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	h.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
-	h.hasDirectReads = h.isDirect
+	h.hasDirectWrites = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
+	h.hasDirectReads = h.hasDirectWrites
 }
 
 // locateWrite returns the offset in e of a write of size bytes. The caller holds the lock of n.
@@ -62,7 +62,7 @@ func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, size int, i
 	}
 	// The kernel splits any write at the size of a request.
 	h, pageSize := f.getHandle(in.Fh), os.Getpagesize()
-	if size > maxRequestSize-pageSize || (!h.isDirect && (in.Offset+uint64(size))%uint64(pageSize) == 0) {
+	if size > maxRequestSize-pageSize || (!h.hasDirectWrites && (in.Offset+uint64(size))%uint64(pageSize) == 0) {
 		e.split = &splitWrite{h, f.threads.findProcess(&in.InHeader), in.Pid, f.threads.getCallCount(in.Pid)}
 	}
 	if int64(in.Offset) != e.size {

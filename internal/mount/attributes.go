@@ -128,12 +128,15 @@ func (f *fileSystem) fillAttributes(n *node, out *fuse.Attr) {
 // refreshIfExpired reads n again if its entry is older than cacheTimeout. A file with unsaved changes waits for no quorum.
 func (f *fileSystem) refreshIfExpired(ctx context.Context, n *node) error {
 	var isExpired, isUnnamed bool
-	if f.runLocked(func() { isExpired = n.edit == nil && n.entry.getRemainingTimeout() == 0 }); !isExpired {
+	if f.runLocked(func() { isExpired = n.edit == nil && n.getRemainingTimeout() == 0 }); !isExpired {
 		return nil
 	}
 	err := f.refreshNode(ctx, n, false)
 	if f.runLocked(func() { isUnnamed = !n.isAttached() && n.isUnusedFile() }); isUnnamed && err == nil {
-		_, err = f.refreshUnnamedFile(ctx, n)
+		var isCurrent bool
+		if isCurrent, err = f.refreshUnnamedFile(ctx, n); err == nil && !isCurrent {
+			return f.refuseCachedName(n)
+		}
 	}
 	return err
 }
@@ -142,7 +145,7 @@ func (f *fileSystem) fillAttributeReply(n *node, out *fuse.AttrOut) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.fillAttributes(n, &out.Attr)
-	out.SetTimeout(n.entry.getRemainingTimeout())
+	out.SetTimeout(n.getRemainingTimeout())
 }
 
 func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {

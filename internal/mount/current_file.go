@@ -117,7 +117,6 @@ func (f *fileSystem) bypassOutdatedCache(h *fileHandle, out *fuse.OpenOut) {
 		return
 	}
 	if n.hasOutdatedSize && n.hasOutdatedPages {
-		const withoutPages = -1
 		f.server.InodeNotify(n.id, withoutPages, 0)
 	}
 	n.hasOutdatedSize = false

@@ -142,6 +142,9 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 		if isOvertaken := n.entry.stamp != previous && current.version < n.entry.version; isOvertaken {
 			current = n.entry
 		}
+		if current.stamp == n.entry.stamp && n.edit == nil {
+			n.updateEntry(&current)
+		}
 		handles := slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool { return !isHeld(h) })
 		for _, h := range handles {
 			if current.fileID == n.entry.fileID {

@@ -130,8 +130,8 @@ func (f *fileSystem) GetLk(interrupted <-chan struct{}, in *fuse.LkIn, out *fuse
 				l = newLock(n, key, process{}, nil)
 			}
 		})
-		holder, err := l.FindConflict(ctx, convertLockRange(&in.Lk))
-		if out.Lk = (fuse.FileLock{Typ: syscall.F_UNLCK}); holder != nil && !holder.IsExpiredAt(time.Now().UnixNano()) {
+		holder, err := l.FindLiveConflict(ctx, convertLockRange(&in.Lk))
+		if out.Lk = (fuse.FileLock{Typ: syscall.F_UNLCK}); holder != nil {
 			held := holder.Ranges[0]
 			if out.Lk = (fuse.FileLock{Start: held.First, End: held.Last, Typ: syscall.F_RDLCK}); held.IsExclusive {
 				out.Lk.Typ = syscall.F_WRLCK
@@ -200,7 +200,11 @@ func (f *fileSystem) acquireRange(ctx context.Context, n *node, in *fuse.LkIn, m
 		if err := f.recordLock(n.volume, l); err != nil {
 			return err
 		}
-		return f.refreshLockedFile(ctx, f.getHandle(in.Fh), l)
+		h := f.getHandle(in.Fh)
+		if err := f.expireAttributes(ctx, h, l); err != nil {
+			return err
+		}
+		return f.refreshLockedFile(ctx, h, l)
 	})
 }
 

@@ -85,11 +85,11 @@ func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 		n.volume.inodeOwnerIDs[n.entry.fileID] = n.id
 	}
 	f.fillAttributes(n, &out.Attr)
-	out.SetAttrTimeout(n.entry.getRemainingTimeout())
+	out.SetAttrTimeout(n.getRemainingTimeout())
 	// The kernel follows a cached link without any request that could validate it.
 	if mayCacheName && (n.fileType.IsDir() || n.fileType.IsRegular() && !f.isUsedBySamba.Load()) {
 		out.SetEntryTimeout(out.AttrTimeout())
-		n.cachedAt = time.Now()
+		n.recordCachedName()
 	} else if time.Since(n.cachedAt) > cacheTimeout {
 		// The kernel may process two replies that are closer in either order.
 		n.cachedAt = time.Time{}

@@ -38,8 +38,8 @@ type fileHandle struct {
 	isFenced bool
 	// hasDirectReads means that reads bypass the kernel's pages and size. It never changes after the open.
 	hasDirectReads bool
-	// isDirect means that writes bypass the kernel's pages. It never changes after the open.
-	isDirect bool
+	// hasDirectWrites means that writes bypass the kernel's pages. It never changes after the open.
+	hasDirectWrites bool
 	handleLocks
 }
 

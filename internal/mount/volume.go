@@ -43,6 +43,9 @@ type volume struct {
 	locks map[lockKey]*ownedLock
 	// grantCount is the number of lock requests that the members have granted.
 	grantCount uint64
+	// lockedAt is the time of the last one. cachedNames is in the order of time.
+	lockedAt    time.Time
+	cachedNames []cachedName
 	// lateSaves has each closed handle whose release may save a file, with the time until which that release is expected.
 	lateSaves map[*fileHandle]time.Time
 	// shownIDs maps the ID of a file that has replaced an unpublished one to the ID of that, until its handles are closed.

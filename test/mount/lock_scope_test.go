@@ -217,3 +217,32 @@ func fillLockOwners(t *testing.T, f *fixture) (acquireLock func() error) {
 	require.ErrorContains(t, acquireLock(), "limit of 1024 lock owners")
 	return acquireLock
 }
+
+// testLockExpiresListedAttributes has a round for each change, so that the listing is still cached at the lock.
+func testLockExpiresListedAttributes(t *testing.T, f *fixture) {
+	f.PutFile("lock", nil)
+	lock := f.first.openFile("lock", os.O_RDONLY)
+	for _, name := range []string{"written", "replaced", "deleted", "open"} {
+		fileID := f.PutFile(name, nil).FileID
+		if name == "open" {
+			f.first.openFile(name, os.O_RDONLY)
+		}
+		_, err := os.ReadDir(f.first.directory)
+		require.NoError(t, err)
+		switch name {
+		case "deleted":
+			_, err = f.Delete(t.Context(), name, client.DeleteOptions{})
+		case "replaced":
+			f.PutFile(name, []byte("undo"))
+		default:
+			_, err = f.PutBytes(t.Context(), name, []byte("undo"), client.PutOptions{Condition: client.Condition{IfFileID: fileID}})
+		}
+		require.NoError(t, cmp.Or(err, lockFile(lock, unix.LOCK_SH)))
+		if name == "deleted" {
+			require.ErrorIs(t, unix.Stat(f.first.getPath(name), new(unix.Stat_t)), syscall.ENOENT)
+		} else {
+			require.EqualValues(t, len("undo"), f.first.statFile(name).Size, name)
+		}
+		require.NoError(t, lockFile(lock, unix.LOCK_UN))
+	}
+}

@@ -23,6 +23,7 @@ func TestLocks(t *testing.T) {
 		"LockCoversAllNodes": testLockCoversAllNodes, "ReusedOwner": testReusedOwner, "UnlockSavesJournal": testUnlockSavesJournal,
 		"LockBesideOutdatedEdit": testLockBesideOutdatedEdit, "LostLockFencesOrphans": testLostLockFencesOrphans,
 		"LostLockFencesEndedWriter": testLostLockFencesEndedWriter, "RestartKeepsFence": testRestartKeepsFence,
+		"LockExpiresListedAttributes": testLockExpiresListedAttributes,
 	})
 }
 
