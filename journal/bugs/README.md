@@ -8,6 +8,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A resumed gateway applied writes that their clients had abandoned](abandoned-s3-write.md)
 - [An absent key stopped the node, and a different one stayed](absent-and-different-keys.md)
 - [Appends starved, collapsed, or failed with their base](appends-starve.md)
+- [Adding flash to a half-full node pruned earlier versions](adding-flash-prunes-versions.md)
 - [A backup replaced a symbolic link](backup-replaced-link.md)
 - [A write that waited at its coordinator replaced later saves](base-version-after-wait.md)
 - [A batch recreates a file whose deletion has no record](batch-beyond-retained-log.md)
@@ -116,6 +117,10 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Without a Base, the newer file won](newer-file-won-without-record.md)
 - [A node that joined empty controllers waits after their restore](node-of-empty-controllers-waits-after-restore.md)
 - [An old pyarrow's move deleted a source that it had not copied](old-cpp-sdk-ignores-error-in-body.md)
+- [Flash from before a node had a hard disk kept it from starting](old-flash-without-marker.md)
+- [An old hard disk went unnoticed after a node had gained flash](old-hard-disk-after-adding-flash.md)
+- [An old hard disk with a reused pack ID kept a node from starting](old-hard-disk-repeats-pack-id.md)
+- [A node started empty on exchanged devices](old-or-exchanged-device-roles.md)
 - [Controllers trusted an old state after too few nodes](old-state-trusted-early.md)
 - [`log` and `stat` omitted facts](omissions-of-log-and-stat.md)
 - [A gateway forgot the names that were in use at the end of an outage](outage-drops-cached-names.md)
@@ -135,6 +140,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A download by s5cmd or rclone mixes two versions](ranged-download-mixes-versions.md)
 - [rclone drops the permissions of directories](rclone-directory-permissions.md)
 - [rclone repeats an upload after a conflict, and replaces the other save](rclone-repeats-conflict.md)
+- [A node with a read-only hard disk restarted forever, and was healthy in between](read-only-hard-disk.md)
 - [A rebalancing omitted promised moves, and overwrote a replacement](rebalancing-omissions.md)
 - [A rebalancing released members whose real disks were unmounted](rebalancing-released-incomplete-member.md)
 - [The last 32 rebuilds of a backlog lost their order](rebuild-order-dropped.md)
@@ -197,6 +203,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [One unattended conflict dropped later versions](unattended-conflict-dropped-versions.md)
 - [A repeated completion and a prefix restore were acknowledged without 7 holders](unconfirmed-repetitions.md)
 - [An undo after an unrecorded transfer was overwritten](undo-after-unrecorded-transfer.md)
+- [Fragments on an unmounted hard disk counted as lost, and a drain erased them](unmounted-fragments-count-as-lost.md)
+- [A node with an unmounted hard disk reported a capacity of 2 EiB](unmounted-hard-disk-capacity.md)
 - [A drain's copy escaped the throttle](unthrottled-copy.md)
 - [Disks of release 0.1.0 were misjudged as witnesses](upgrade-on-old-controllers.md)
 - [Uploads were listed by gateway, and a false source condition read as "not found"](upload-order-and-source-condition.md)

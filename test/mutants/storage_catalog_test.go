@@ -10,6 +10,12 @@ var _ = registerMutants([]mutant{
 		{"node/storage/bulk.go", "bulk.serial != own.serial && bulk.serial != own.serial+1", "bulk.serial < own.serial"},
 	}},
 	{"serial-omits-the-checkpoint", "internal/node/storage.TestOldDeviceIsLostStateAndKeepsItsSegments", []edit{
-		{"node/storage/compaction.go", "s.compactor.bulkSerial == firstSerial", "s.compactor.bulkSerial >= firstSerial"},
+		{"node/storage/compaction.go", "s.bulkSerial.getValue() == firstSerial", "s.bulkSerial.getValue() >= firstSerial"},
+	}},
+	{"serial-omits-the-moved-log", "internal/node/storage.TestOldBulkDeviceWithTheLastLogSegmentIsLostState", []edit{
+		{"node/storage/headroom.go", "if w.segment.device != w.segments.main {", "if false {"},
+	}},
+	{"unmounted-fragment-is-lost", "internal/node/storage.TestUnmountedBulkDeviceKeepsItsFragmentsAndItsCapacity", []edit{
+		{"node/storage/errors.go", "errors.Is(err, fs.ErrNotExist)", "errors.Is(err, fs.ErrClosed)"},
 	}},
 })

@@ -3,12 +3,34 @@ package server
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/node/storage"
 )
+
+// checkDeviceRoles refuses to create a store if either directory has the content of the other kind, as after exchanged mounts.
+func (d *dataDirectory) checkDeviceRoles() error {
+	if !d.active.isEmpty() {
+		return nil
+	}
+	const advice = "and nothing was changed; mount this node's flash at --data-dir, and its hard disk at --bulk-dir"
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		if entry.IsDir() && storage.IsBulkDirectoryName(entry.Name()) {
+			return fmt.Errorf("--data-dir %s is a bulk directory: it has %s, %s", d.path, entry.Name(), advice)
+		}
+	}
+	if bulk := d.options.BulkDirectory; bulk != "" {
+		if _, err := os.Stat(filepath.Join(bulk, api.IdentityFileName)); err == nil {
+			return fmt.Errorf("--bulk-dir %s is a data directory: it has %s, %s", bulk, api.IdentityFileName, advice)
+		}
+	}
+	return err
+}
 
 // checkBulkOwners refuses fragments whose store is not in the data directory. Only an operator
 // can tell a lost main device from one that is unmounted or exchanged.

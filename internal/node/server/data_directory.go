@@ -126,7 +126,7 @@ func (d *dataDirectory) inspectStores(ctx context.Context) error {
 			d.active.owner = api.GetStoreOwner(credentials)
 		}
 	}
-	if err := d.inspectSetAsideStores(); err != nil {
+	if err := cmp.Or(d.checkDeviceRoles(), d.inspectSetAsideStores()); err != nil {
 		return err
 	}
 	return d.checkBulkOwners()

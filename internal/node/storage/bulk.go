@@ -5,11 +5,17 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/resource"
 )
 
 // A store's part of the bulk device is a directory that is named after its salt. That directory and the main one each
 // have a marker, which is an empty file with the salt and a serial in its name. The serial rises on the bulk device first,
-// both before and after the index comes to refer to a new pack there. So any other pair of serials reveals an old device.
+// so any other pair of serials reveals an old device. It rises whenever the main device comes to depend on the state of the bulk one:
+//   - before and after the index comes to refer to a new pack there,
+//   - before the log continues after a segment there,
+//   - at each start, which may find segments that an operator has moved there, and may reuse the ID of a removed pack.
 const (
 	bulkNameLayout   = "bulk-%016x"
 	markerNameLayout = bulkNameLayout + ".%d"
@@ -20,6 +26,18 @@ var ErrBulkAbsent = errors.New("the bulk device is absent")
 
 // bulkMarker is the zero value for a directory without a marker.
 type bulkMarker struct{ salt, serial uint64 }
+
+// bulkSerial is that of the main device's bulkMarker. The compactor and the log both raise it.
+type bulkSerial struct {
+	mutex sync.Mutex
+	value uint64
+}
+
+func (b *bulkSerial) getValue() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.value
+}
 
 func (m bulkMarker) getFileName() string { return fmt.Sprintf(markerNameLayout, m.salt, m.serial) }
 
@@ -78,10 +96,17 @@ func (s *Store) findBulkDevice() error {
 	case bulk.serial != own.serial && bulk.serial != own.serial+1:
 		return newLostStateError("a device is old or empty: the main one has serial %d, and the bulk one %d", own.serial, bulk.serial)
 	case own.serial > 0:
-		s.compactor.bulkSerial = own.serial
+		s.bulkSerial.value = own.serial
 		s.addBulkDevice(d)
+	case d.hasSegments():
+		return newLostStateError("the main device is old: it has no serial, and %s has segments", d.path)
 	}
 	return nil
+}
+
+func (d *directory) hasSegments() bool {
+	names, _ := d.fs.List(d.getPath(segmentDirectoryName))
+	return len(names) > 0
 }
 
 func (s *Store) addBulkDevice(d *directory) {
@@ -94,45 +119,67 @@ func (s *Store) prepareBulkDevice() (err error) {
 	if s.options.BulkDirectory == "" {
 		return nil
 	}
-	if s.bulk == nil {
+	isNew := s.bulk == nil
+	if isNew {
 		s.addBulkDevice(s.options.getBulkDirectory(s.salt))
 		// A missing parent may be an unmounted disk.
 		if _, err := s.bulk.fs.Stat(s.options.BulkDirectory); err != nil {
 			return fmt.Errorf("%w: %w", ErrBulkAbsent, err)
 		}
 		err = errors.Join(s.bulk.createDirectory(s.bulk.getPath(segmentDirectoryName)), s.bulk.syncDirectory(s.options.BulkDirectory))
-		if err == nil {
-			err = s.advanceBulkSerial()
-		}
 	}
 	// A pack that the previous process has removed must not reappear, because its ID may now be used on the other device.
 	for _, d := range s.devices {
 		err = errors.Join(err, d.syncDirectory(d.getPath(segmentDirectoryName)))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	s.bulk.sharesFilesystem = s.bulk.isOnFilesystemOf(s.directory)
+	// This write also makes a start fail on a read-only device. A store on a full one must still open, and serve reads.
+	if err := s.advanceBulkSerial(); err != nil && (isNew || !resource.IsExhausted(err)) {
+		return fmt.Errorf("raise the serial of the bulk device: %w", err)
+	}
+	return nil
 }
 
-// advanceBulkSerial requires the compactor's mutex. After an error, the next call repeats the same serial.
+// advanceBulkSerial repeats the same serial after an error.
 func (s *Store) advanceBulkSerial() error {
-	next := bulkMarker{s.salt, s.compactor.bulkSerial + 1}
+	s.bulkSerial.mutex.Lock()
+	defer s.bulkSerial.mutex.Unlock()
+	next := bulkMarker{s.salt, s.bulkSerial.value + 1}
 	for _, d := range []*device{s.bulk, s.main} {
 		if err := d.storeMarker(next); err != nil {
 			return err
 		}
 	}
-	s.compactor.bulkSerial = next.serial
+	s.bulkSerial.value = next.serial
 	return nil
 }
 
 // ListDirectories returns the bulk directory of the store at path, if it names one, and then path. The store may be damaged.
 func ListDirectories(path string, options Options) []string {
 	options = options.fillDefaults()
-	// If the marker is unreadable, FindUnownedBulkDirectory reports the bulk directory.
-	marker, _, _ := (&directory{fs: options.FS, path: path}).loadMarkers()
-	if marker.serial == 0 || options.BulkDirectory == "" {
+	if options.BulkDirectory == "" {
 		return []string{path}
 	}
-	return []string{options.getBulkDirectory(marker.salt).path, path}
+	d := &directory{fs: options.FS, path: path}
+	if marker, _, _ := d.loadMarkers(); marker.serial > 0 {
+		return []string{options.getBulkDirectory(marker.salt).path, path}
+	}
+	// An image from before the store gained its bulk device has no marker.
+	if format, err := d.loadFormat(); err == nil && !format.isNew() {
+		return []string{options.getBulkDirectory(format.salt).path, path}
+	}
+	// FindUnownedBulkDirectory then reports the bulk directory.
+	return []string{path}
+}
+
+// IsBulkDirectoryName reports whether name is that of a store's part of a bulk device.
+func IsBulkDirectoryName(name string) bool {
+	var salt uint64
+	_, err := fmt.Sscanf(name, bulkNameLayout, &salt)
+	return err == nil && name == fmt.Sprintf(bulkNameLayout, salt)
 }
 
 // FindUnownedBulkDirectory returns a directory of the bulk device that has segments of none of the stores at paths, or "".
@@ -144,12 +191,8 @@ func FindUnownedBulkDirectory(paths []string, options Options) (string, error) {
 	}
 	names, err := options.FS.List(options.BulkDirectory)
 	for _, name := range names {
-		var salt uint64
-		if _, err := fmt.Sscanf(name, bulkNameLayout, &salt); err != nil {
-			continue
-		}
-		d := options.getBulkDirectory(salt)
-		if segments, _ := d.fs.List(d.getPath(segmentDirectoryName)); len(segments) > 0 && !slices.Contains(owned, d.path) {
+		d := &directory{fs: options.FS, path: options.FS.PathJoin(options.BulkDirectory, name)}
+		if IsBulkDirectoryName(name) && d.hasSegments() && !slices.Contains(owned, d.path) {
 			return d.path, nil
 		}
 	}

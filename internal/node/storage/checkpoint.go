@@ -69,9 +69,13 @@ func (c *checkpointer) loadState(x *index, segments *segmentSet) error {
 		return err
 	}
 	// Pebble reads a damaged manifest as an older one, whose segments may since have been removed.
-	for id := range c.liveBytes {
-		if segments.getSegment(id) == nil {
+	for id, liveBytes := range c.liveBytes {
+		switch stored := segments.getSegment(id); {
+		case stored == nil:
 			return fmt.Errorf("segment %s has live fragments but is missing", id.getFileName())
+		case stored.device != segments.main && !id.isPack() && stored.size.Load() < liveBytes:
+			// Earlier releases extended a log segment on the bulk device without raising the serial.
+			return fmt.Errorf("segment %s is old: it has %d bytes, and %d are live", stored.getPath(), stored.size.Load(), liveBytes)
 		}
 	}
 	return nil

@@ -17,8 +17,6 @@ type compactor struct {
 	mutex sync.Mutex
 	// lastPack only increases, because reuse of an ID could misdirect a read that is in progress.
 	lastPack segmentID
-	// bulkSerial is that of the main device's bulkMarker.
-	bulkSerial uint64
 	// attempted holds the victims that still exist, with the time of their round. They have a damaged or unreadable live fragment.
 	attempted map[segmentID]time.Time
 }
@@ -72,7 +70,7 @@ func (s *Store) compactSegments(getPolicy policySource) (err error) {
 
 func (s *Store) runRounds(rounds []round, getPolicy policySource) (err error) {
 	var victims []*segment
-	firstSerial := s.compactor.bulkSerial
+	firstSerial := s.bulkSerial.getValue()
 	for _, planned := range rounds {
 		if err == nil {
 			victims, err = append(victims, planned.victims...), s.relocateSegments(planned, getPolicy)
@@ -84,7 +82,7 @@ func (s *Store) runRounds(rounds []round, getPolicy policySource) (err error) {
 	for _, victim := range victims {
 		s.compactor.attempted[victim.id] = time.Now()
 	}
-	if s.compactor.bulkSerial == firstSerial {
+	if s.bulkSerial.getValue() == firstSerial {
 		return nil
 	}
 	return s.advanceBulkSerial()

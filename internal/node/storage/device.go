@@ -35,7 +35,9 @@ type device struct {
 	indexSize, foreignBytes atomic.Int64
 	// incomingBytes bounds what earlier writes will yet add: the tables of the memtables, or on the bulk device the main one's log.
 	incomingBytes *atomic.Int64
-	forecast      forecast
+	// sharesFilesystem is set on a bulk device whose incoming bytes are on its filesystem already.
+	sharesFilesystem bool
+	forecast         forecast
 }
 
 // getSpaceLevel is not low while compaction can free enough, because that level refuses saves and shortens the retention.
@@ -75,7 +77,19 @@ func (d *device) getWorkspaceSize() int64 {
 
 func (d *device) getUsedBytes() int64 { return d.segmentBytes.Load() + d.indexSize.Load() }
 
-func (d *device) getAvailableBytes() int64 { return max(d.getFreeBytes()-d.incomingBytes.Load(), 0) }
+func (d *device) getAvailableBytes() int64 {
+	incomingBytes, filesystemBytes := d.incomingBytes.Load(), d.getFilesystemFreeBytes()
+	if !d.sharesFilesystem {
+		filesystemBytes -= incomingBytes
+	}
+	return max(min(filesystemBytes, d.getQuotaFreeBytes()-incomingBytes), 0)
+}
+
+// isOnFilesystemOf is false if that is unknown.
+func (d *directory) isOnFilesystemOf(other *directory) bool {
+	var own, others syscall.Stat_t
+	return d.fs == vfs.Default && syscall.Stat(d.path, &own) == nil && syscall.Stat(other.path, &others) == nil && own.Dev == others.Dev
+}
 
 func (d *device) getFreeBytes() int64 { return min(d.getFilesystemFreeBytes(), d.getQuotaFreeBytes()) }
 
@@ -91,9 +105,13 @@ func (d *device) getFilesystemFreeBytes() int64 {
 }
 
 // sampleFreeSpace treats a filesystem that cannot report its size as unlimited, and one without inodes as full.
+// It keeps the last sample while the directory is unmounted or inaccessible.
 func (d *device) sampleFreeSpace() {
 	segmentBytes := d.segmentBytes.Load()
 	usage, err := d.fs.GetDiskUsage(d.path)
+	if err != nil && d.totalBytes.Load() > 0 {
+		return
+	}
 	if err != nil || usage.TotalBytes == 0 {
 		usage = vfs.DiskUsage{AvailBytes: unlimitedSize, TotalBytes: unlimitedSize}
 	} else if d.lacksInodes() {

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"syscall"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -35,9 +36,10 @@ func classifyReadError(err error) error {
 	return newLostStateError("%w", err)
 }
 
+// classifyFragmentError takes an absent segment for unreadable, because its device may only be unmounted. The next Open decides that.
 func classifyFragmentError(err error) error {
 	switch {
-	case isDeviceError(err):
+	case isDeviceError(err) || errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w: %w", kv.ErrFragmentUnreadable, err)
 	case isEnvironmentError(err):
 		return err

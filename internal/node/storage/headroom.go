@@ -38,9 +38,13 @@ func (s *Store) isLogFull() bool { return s.isHeadroomLow.Load() && s.isFilesyst
 func (s *Store) FinishStartup() { s.log.writer.isStarted.Store(true) }
 
 // getLogSegmentSize keeps the log in its segment while the filesystem is full, because the headroom is there.
+// Otherwise the first commit leaves a segment that an operator has moved to the bulk device. Only the commit in flight may call it.
 func (s *Store) getLogSegmentSize() int64 {
 	if s.isFilesystemFull() {
 		return fullFilesystemSegmentSize
+	}
+	if s.log.writer.segment.device == s.bulk {
+		return 0
 	}
 	return s.getSegmentSize()
 }
@@ -128,6 +132,12 @@ func (w *segmentWriter) rotateSegment(id segmentID) error {
 		_ = syscall.Ftruncate(int(descriptor), w.segment.size.Load())
 	}
 	w.allocatedEnd = 0
+	if w.segment.device != w.segments.main {
+		// An earlier state of this segment ends with a seal too, so replay could not tell that it lacks frames.
+		if err := errors.Join(w.closeSegment(), w.stall.retryOperation(w.stall.store.advanceBulkSerial)); err != nil {
+			return err
+		}
+	}
 	if err := w.createSegment(&segment{id: id, device: w.segments.main}); err != nil {
 		return err
 	}

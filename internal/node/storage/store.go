@@ -30,6 +30,7 @@ type Store struct {
 	// main has directory. bulk may be nil, and otherwise follows main in devices.
 	main, bulk *device
 	devices    []*device
+	bulkSerial bulkSerial
 
 	logStall, indexStall stall
 	// isHeadroomLow describes the last commit of the log.
