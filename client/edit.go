@@ -62,7 +62,9 @@ func (e *Edit) readBase() error {
 	case e.file.ID != result.Answer.File.ID || e.store.Allocation != result.GetAllocation():
 		return ErrConcurrentWrite
 	}
-	e.file, e.base = result.Answer.File, content.NewVersion(e.store.MakeSource(result.Answer.Version), result.Answer.File.Extents)
+	e.file = result.Answer.File
+	source := e.store.MakeSource(engine.ReadFile{Path: e.path, ContentVersion: e.file.ContentVersion, Version: result.Answer.Version})
+	e.base = content.NewVersion(source, e.file.Extents)
 	return nil
 }
 

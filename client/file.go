@@ -42,18 +42,10 @@ func (f *File) wrapDownloadError(err error) error {
 	if err = f.wrapError(err); !errors.Is(err, ErrUnavailable) {
 		return err
 	}
-	opened := f.allocation
-	if opened.getHandle().GetPinnedVersion() == nil {
-		opened = opened.AtVersion(f.read.Answer.Version)
-	}
 	ctx, cancel := context.WithTimeout(f.ctx, prunedCheckTimeout)
 	defer cancel()
-	if _, statErr := opened.Stat(ctx, f.info.Path); !errors.Is(statErr, ErrVersionPruned) {
-		return err
-	}
-	// A file that is still current keeps its fragments after that version is pruned.
-	current, statErr := (*Allocation)(opened.getHandle().AtCurrentVersion()).Stat(ctx, f.info.Path)
-	if isSuperseded := errors.Is(statErr, ErrNotFound) || (statErr == nil && current.Version != f.info.Version); !isSuperseded {
+	opened := engine.ReadFile{Path: f.info.Path, ContentVersion: f.info.ContentVersion, Version: f.read.Answer.Version}
+	if !f.allocation.getHandle().IsFilePruned(ctx, f.read.GetAllocation(), opened) {
 		return err
 	}
 	return f.wrapError(ErrVersionPruned)

@@ -171,7 +171,7 @@ func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced 
 func (f *fileSystem) applySave(n *node, result *history.Result, prepared *content.Prepared) {
 	e, previous := n.edit, n.entry
 	n.entry.applyContentResult(result)
-	n.entry.content = prepared.MakeVersion(n.volume.MakeSource(result.Version))
+	n.entry.content = prepared.MakeVersion(n.volume.makeEntrySource(n.getPath(), &n.entry))
 	n.entry.size, n.entry.attributes, n.edit = e.size, engine.DecodeAttributes(prepared.Body.Attributes), nil
 	if e.isAppend {
 		n.entry.appendBase = previous.appendBase

@@ -83,6 +83,10 @@ func (f *fileSystem) makeImplicitDirectory(path string) entry {
 
 func deriveDirectoryID(path string) uint64 { return makeFileID(xxh3.HashString(path)) }
 
+func (v *volume) makeEntrySource(path string, stored *entry) content.Source {
+	return v.MakeSource(engine.ReadFile{Path: path, ContentVersion: stored.contentVersion, Version: stored.version})
+}
+
 // makeNewEntry returns an entry that is not stored yet. It has its ID already, so that its inode number never changes.
 func makeNewEntry(mode fs.FileMode) entry {
 	now := time.Now()

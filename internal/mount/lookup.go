@@ -160,7 +160,8 @@ func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withD
 	for i := 0; i < len(candidates) && !found.isPresent(); i++ {
 		if candidate := f.convertEntry(&candidates[i]); candidates[i].Path == strings.TrimSuffix(path, "/")+candidate.suffix {
 			found = candidate
-			found.content = content.NewVersion(v.MakeSource(answer.Version), candidates[i].File.Extents)
+			found.version = answer.Version
+			found.content = content.NewVersion(v.makeEntrySource(candidates[i].Path, &found), candidates[i].File.Extents)
 		}
 	}
 	found.version, found.readAt = answer.Version, startedAt

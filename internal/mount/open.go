@@ -13,6 +13,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 )
 
@@ -157,7 +158,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 				return err
 			}
 		}
-		created.content = content.NewVersion(parent.volume.MakeSource(unprunedVersion), nil)
+		created.content = content.NewVersion(parent.volume.MakeSource(engine.ReadFile{Version: unprunedVersion}), nil)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		parent.recordNameChange()

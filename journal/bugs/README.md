@@ -103,6 +103,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A mount's directory was whatever had its path](mount-directory-was-a-path.md)
 - [A mount of all allocations forgot its bases](mount-evicted-allocation.md)
 - [A mount guessed the base of a save](mount-guessed-bases.md)
+- [A mount reported an intact file as pruned](mount-intact-file-reported-as-pruned.md)
 - [The kernel repeated a conflicting call, which then succeeded](mount-kernel-repeats-conflict.md)
 - [A mount's listings omitted names](mount-listings-omit-names.md)
 - [One unavailable small file blocked its directory on a mount](mount-lookup-waits-for-content.md)

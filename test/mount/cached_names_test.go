@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -174,8 +175,20 @@ func TestUnavailableFileBlocksOnlyItsReads(t *testing.T) {
 	c.MustRun("repair", "pause")
 	c.Kill("node-0", "node-1", "node-2")
 	f.PutFile("degraded", []byte(makeText("degraded", 50_000)))
+	f.PutFile("large", []byte(makeText("large", 1<<20)))
 	c.Start("node-0", "node-1", "node-2")
 	c.WaitReady("node-0", "node-1", "node-2")
+	// The version at which the reader has opened the file is pruned, but the file stays current.
+	reader := f.startMount("--timeout", "6s", f.GetName()).startShell()
+	require.Empty(t, reader.runCommand("exec 3<large"))
+	opened, err := f.GetSummary(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{Retention: new(time.Duration(0))}))
+	waitUntil(t, func() bool {
+		f.PutFile("probe", nil)
+		summary, err := f.GetSummary(t.Context())
+		return err == nil && summary.OldestVersion > opened.Version
+	})
 	c.Kill("node-7", "node-8", "node-9")
 	waitUntil(t, func() bool {
 		_, err := f.PutBytes(t.Context(), "probe", nil, client.PutOptions{})
@@ -183,4 +196,6 @@ func TestUnavailableFileBlocksOnlyItsReads(t *testing.T) {
 	})
 	require.Equal(t, "50000\n", f.first.requireScript("stat -c %s degraded; : <degraded; unlink degraded"))
 	f.RequireAbsent("degraded")
+	// Unlike cat, dd calls no fstat, which would read the file at a later version.
+	require.Contains(t, reader.runCommand("dd bs=4096 of=/dev/null <&3"), "Input/output error")
 }

@@ -66,8 +66,8 @@ func (s *Store) StageContent(ctx context.Context, data *io.SectionReader, fileSi
 // AbortContent implements Stager.
 func (s *Store) AbortContent(body *engine.PreparedBody) { s.Handle.AbortBody(body, nil) }
 
-// MakeSource returns the source of a file that was current at version.
-func (s *Store) MakeSource(version uint64) Source {
+// MakeSource returns the source of a file's content.
+func (s *Store) MakeSource(file engine.ReadFile) Source {
 	download := func(extent history.Extent) (data []byte, err error) {
 		mayBePruned := false
 		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
@@ -77,7 +77,7 @@ func (s *Store) MakeSource(version uint64) Source {
 			}
 			// The quorum may have returned just after the first failure, so only a second one shows that the content is gone.
 			hadQuorum := mayBePruned
-			if mayBePruned = s.isVersionPruned(version); mayBePruned && hadQuorum {
+			if mayBePruned = s.isBlobReleased(file, extent.Blob); mayBePruned && hadQuorum {
 				return engine.ErrVersionPruned
 			}
 			return err
@@ -87,9 +87,15 @@ func (s *Store) MakeSource(version uint64) Source {
 	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: download, Timeout: s.Timeout}
 }
 
-// isVersionPruned is false without a quorum.
-func (s *Store) isVersionPruned(version uint64) bool {
+// isBlobReleased is false without a quorum, also of a data group: a renamed file counts as pruned, although it keeps its blobs.
+func (s *Store) isBlobReleased(file engine.ReadFile, blob history.Blob) bool {
+	if !s.Handle.IsFilePruned(s.Lifetime, s.Allocation, file) {
+		return false
+	}
+	if !blob.IsRemote() {
+		return true
+	}
 	options := coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}}
-	result, err := s.Handle.BeginCall().ReadAllocation(s.Lifetime, s.Allocation, options)
-	return err == nil && result.Answer.State.Horizon > version
+	_, err := s.Handle.BeginCall().ReadAllocation(s.Lifetime, blob.Location, options)
+	return !errors.Is(engine.TranslateError(err), engine.ErrUnavailable)
 }

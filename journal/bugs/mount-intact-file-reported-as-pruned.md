@@ -1,0 +1,15 @@
+# A mount reported an intact file as pruned
+
+Found by an independent test of snapshots, by a model.
+
+**How it showed.** `snapshot_mount_read_is_stale_in_outage`: while a data group was down, the read of a snapshot's file failed with `ESTALE`, instead of waiting. The same happened to a current file with too few reachable fragments.
+
+**Cause.** The mount took a failed download for a prune once the allocation's oldest version had passed that of the open. That ignores snapshots, and files that are still current.
+
+**Fix.** The mount and the Go client share `IsFilePruned`: the path is unreadable at the version of the open, and has other content now. That is also true of a renamed file, so the mount further requires an answer from the blob's data group.
+
+**Left.** A renamed file with too few reachable fragments, in a group that has a quorum, still counts as pruned once the version of its open is.
+
+**Test.** `TestUnavailableFileBlocksOnlyItsReads`, whose last read got `ESTALE` before.
+
+**Cost.** Up to three reads after a failed download, instead of one.
