@@ -112,10 +112,15 @@ func listEvents(entry *history.LogEntry, prefix string) (events []Event) {
 		operation := &entry.Batch.Operations[index]
 		for changeIndex := range operation.Changes {
 			if change := &operation.Changes[changeIndex]; mayWritePrefix(change, prefix) {
-				events = append(events, Event{
+				event := Event{
 					Version: entry.Batch.Version, Time: time.Unix(0, entry.Time).UTC(), Author: operation.Author,
 					Kind: change.Kind.String(), Path: change.Path, Source: change.Source,
-				})
+				}
+				if change.Kind == history.ChangeCopyVersion {
+					// A follower may have other content at that source by now.
+					event.Kind, event.Source = history.ChangePut.String(), ""
+				}
+				events = append(events, event)
 			}
 		}
 	}

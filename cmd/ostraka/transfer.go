@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/filesync"
 	"github.com/picoleta/ostraka/internal/filesync/apply"
 )
@@ -50,6 +51,8 @@ func printSummary(command *cobra.Command, verb string, summary *apply.Summary, e
 		return err
 	case err != nil:
 		return fmt.Errorf("%s, then stopped: %w", applied, err)
+	case summary.UnavailableCount > 0:
+		err = fmt.Errorf("%s, but the content of %d is %w", applied, summary.UnavailableCount, client.ErrUnavailable)
 	case summary.ConflictCount > 0:
 		err = fmt.Errorf("%s, but left %d: %w", applied, summary.ConflictCount, apply.ErrConflict)
 	case summary.SkippedCount > 0:

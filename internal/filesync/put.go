@@ -24,7 +24,7 @@ type PutOptions struct {
 	Options
 	IsAtomic  bool
 	Condition client.Condition
-	// StartedAt is when the command began. Unless IsRecursive, a write to the path since then is a conflict.
+	// StartedAt is when the command began. A write to one of its paths since then is a conflict, also with Force.
 	StartedAt time.Time
 	// Input, unless nil, is stored in place of the local path.
 	Input io.Reader
@@ -68,7 +68,7 @@ func Put(ctx context.Context, allocation *client.Allocation, local, remotePath s
 		return result, UsageError{fmt.Errorf("--if-version does not apply to %s, which is a symbolic link on one side", local)}
 	case fileType == fs.ModeSymlink:
 		if s.selectEntry(local, result.Path); !options.IsRecursive {
-			s.Policy.Force, s.Allocation = !options.Condition.IfAbsent, allocation.WithStartTime(options.StartedAt)
+			s.Policy.Force = !options.Condition.IfAbsent
 		}
 	case fileType.IsRegular() && options.IsRecursive:
 		if local, err = filepath.EvalSymlinks(local); err != nil {
@@ -80,6 +80,12 @@ func Put(ctx context.Context, allocation *client.Allocation, local, remotePath s
 	default:
 		result.File, err = s.putSingleFile(ctx, local, result.Path, !fileType.IsRegular())
 		return result, err
+	}
+	if s.Policy.Force && !options.IsDryRun {
+		// A forced write has no condition, so its conflict check must begin with the command, and not at its turn.
+		if s.Allocation, err = allocation.WithStartTime(options.StartedAt).BeginWrite(ctx); err != nil {
+			return result, err
+		}
 	}
 	if err := storedtree.CheckNoFileHasName(ctx, s.Allocation, nil, s.Prefix); err != nil {
 		return result, err

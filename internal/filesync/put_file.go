@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/filesync/apply"
@@ -59,6 +60,8 @@ func (s putSession) scanFile(ctx context.Context, local string, isStream bool) (
 		}
 	} else if !storedtree.IsMissingFile(err) {
 		return nil, err
+	} else if err := s.checkNewFile(ctx, s.Prefix+s.StoredName); err != nil {
+		return nil, err
 	}
 	if isStream {
 		return file, nil
@@ -70,23 +73,25 @@ func (s putSession) scanFile(ctx context.Context, local string, isStream bool) (
 	if file.Local = localfs.NewLocal(info); s.Record == nil {
 		return file, nil
 	}
-	if file.Stored == nil && s.Record.IsWorkingCopy() {
-		if err := s.checkNewFile(ctx, s.Prefix+s.StoredName); err != nil {
-			return nil, err
-		}
-	}
 	return file, s.attachEntry(ctx, file)
 }
 
-// checkNewFile keeps a working copy's file from giving a name two file types. Any other put may do that, as in S3.
+// checkNewFile keeps a file from giving its name a second file type. Outside a working copy it may lie below a file, as in S3.
 func (s putSession) checkNewFile(ctx context.Context, remotePath string) error {
-	switch isDirectory, err := storedtree.HasDirectory(ctx, s.Allocation, remotePath); {
+	paths, err := storedtree.FindStoredForms(ctx, s.Allocation, remotePath)
+	switch index := slices.IndexFunc(paths, func(path string) bool { return path != remotePath }); {
 	case err != nil:
 		return err
-	case isDirectory:
-		return fmt.Errorf("%w: %s is a directory; delete it, or give the file another name",
-			client.ErrConflict, storedtree.FormatPath(s.Allocation, remotePath))
-	default:
+	case index >= 0:
+		fileType := "a symbolic link"
+		if storedtree.IsDirectoryPath(paths[index]) {
+			fileType = "a directory"
+		}
+		return fmt.Errorf("%w: %s is %s; delete it, or give the file another name",
+			client.ErrConflict, storedtree.FormatPath(s.Allocation, remotePath), fileType)
+	case s.Record != nil && s.Record.IsWorkingCopy():
 		return storedtree.CheckNoFileHasName(ctx, s.Allocation, nil, plan.GetParentName(remotePath))
+	default:
+		return nil
 	}
 }

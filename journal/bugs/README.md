@@ -225,3 +225,15 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A forked process's write was taken for a repetition](forked-sdk-reuses-invocation-id.md)
 - [A refused write was applied later, through a proxy's copy](refused-write-applied-by-proxy-copy.md)
 - [A download of a replaced object got "no such key"](pruned-read-denied-key.md)
+- [A hard-linked copy of a working copy shared its record](hard-linked-record.md)
+- [A command through a bind mount erased the entries of a working copy](bind-mount-erased-record.md)
+- [A subdirectory that moved to a new disk lost its record](new-disk-erased-record.md)
+- [A disk whose root the user may not write had no record](unwritable-mount-had-no-record.md)
+- [A command on a subdirectory missed a late write in a merged working copy's trash](merged-trash-unseen.md)
+- [`put -r --force` replaced saves that were made after it began](forced-upload-replaced-later-save.md)
+- [`get -r --force` replaced a local save that was made after it began](forced-download-replaced-later-save.md)
+- [`get -r --no-record` replaced a working copy's edit without the trash](download-without-record-skipped-trash.md)
+- [`put` without a final slash hid a directory](put-hid-directory.md)
+- [`put -r` brought back a deleted directory that had no marker](upload-restored-unmarked-directory.md)
+- [`get -r` stopped at one unavailable file](download-stopped-at-unavailable-file.md)
+- [`watch` reported a copy of an earlier version as one of the current file](watch-misreported-version-copy.md)

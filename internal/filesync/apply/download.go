@@ -210,6 +210,12 @@ func (d *Download) downloadFile(
 	ctx context.Context, file *plan.File, name string, write func(*localfs.Target, localfs.Content) error,
 ) error {
 	content, err := d.Allocation.Open(ctx, file.Stored.Path)
+	if errors.Is(err, client.ErrUnavailable) {
+		// Open also reads a small file's content. If the metadata is readable, other files may be too.
+		if _, statErr := d.Allocation.Stat(ctx, file.Stored.Path); statErr == nil {
+			return skipError{file.Stored.Path, err}
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -267,7 +273,7 @@ func (d *Download) classifyLocalError(file *plan.File, err error) error {
 	switch {
 	case errors.Is(err, localfs.ErrLocalEdit), errors.Is(err, localfs.ErrOpenForWriting):
 		return conflictError{d.GetLocalPath(file.Name), err.Error()}
-	case errors.Is(err, localfs.ErrIsDirectory), errors.Is(err, syscall.ENAMETOOLONG):
+	case errors.Is(err, localfs.ErrIsDirectory), errors.Is(err, syscall.ENAMETOOLONG), errors.Is(err, client.ErrUnavailable):
 		return skipError{d.GetStoredPath(file), err}
 	default:
 		return err

@@ -49,6 +49,8 @@ type Summary struct {
 	Changes       []Change `json:"changes,omitempty"`
 	SkippedCount  int      `json:"-"`
 	ConflictCount int      `json:"-"`
+	// UnavailableCount is the number of skipped files whose content has too few reachable fragments.
+	UnavailableCount int `json:"-"`
 }
 
 // Change is one line of the result of a dry run.
@@ -150,6 +152,11 @@ func (g *Group) countDeletion(mode fs.FileMode) {
 func (g *Group) recordError(err error) {
 	if skipped, isSkipped := errors.AsType[skipError](err); isSkipped {
 		g.SkipEntry(skipped.name, skipped.cause.Error())
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if errors.Is(skipped.cause, client.ErrUnavailable) {
+			g.Summary.UnavailableCount++
+		}
 		return
 	}
 	if conflict, isConflict := errors.AsType[conflictError](err); isConflict {

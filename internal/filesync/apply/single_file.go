@@ -72,7 +72,9 @@ func (d *Download) FetchContent(ctx context.Context, file *plan.File, content *c
 	// With the new Base, no get -r would fetch permissions that have changed in the allocation.
 	download.IsModeExact = !d.IsLocalEdit && file.Base != nil && file.Stored.Mode != file.Base.StoredMode
 	return d.runInRoot(ctx, []*plan.File{file}, func() error {
-		written, err := d.newTarget(d.root, file).ReplaceFile(download)
+		target := d.newTarget(d.root, file)
+		target.IsUnchecked = true
+		written, err := target.ReplaceFile(download)
 		if errors.Is(err, localfs.ErrOpenForWriting) {
 			return fmt.Errorf("%w: %s: %w", client.ErrConflict, d.GetLocalPath(file.Name), err)
 		}

@@ -25,6 +25,8 @@ type Upload struct {
 	HasUnreadableNewDirectory bool
 	// batch is nil unless IsAtomic.
 	batch *client.Batch
+	// isLastWriterWins is that setting of the allocation, if batch is forced.
+	isLastWriterWins bool
 }
 
 // StoreFiles carries out the actions of files, or with isDryRun only lists them.
@@ -75,16 +77,20 @@ func (u *Upload) newGuard() *plan.DeletionGuard {
 	}
 }
 
-// makeCondition requires the version that the decision saw. Unless the content is the same, that is the recorded version.
+// makeCondition leaves a forced write to the conflict check, which begins with the command, and so before the listing of file.
 func (u *Upload) makeCondition(file *plan.File) client.Condition {
-	switch {
-	case u.Policy.Force && !u.IsAtomic:
+	if u.Policy.Force && !(u.IsAtomic && (u.IfAbsent || u.isLastWriterWins)) {
 		return client.Condition{}
-	case file.Stored == nil || u.IfAbsent:
-		return client.Condition{IfAbsent: true}
-	default:
-		return client.Condition{IfVersion: file.Stored.Version}
 	}
+	return u.requireListedVersion(file)
+}
+
+// requireListedVersion requires the version that the decision saw. Unless the content is the same, that is the recorded version.
+func (u *Upload) requireListedVersion(file *plan.File) client.Condition {
+	if file.Stored == nil || u.IfAbsent {
+		return client.Condition{IfAbsent: true}
+	}
+	return client.Condition{IfVersion: file.Stored.Version}
 }
 
 // writeFiles deletes last, so that an interrupted command leaves a renamed file under at least one of its names.

@@ -49,11 +49,18 @@ func (u *Upload) publishFiles(ctx context.Context, files []*plan.File) error {
 	if !slices.ContainsFunc(files, (*plan.File).NeedsWrite) {
 		return nil
 	}
+	if u.Policy.Force {
+		summary, err := u.Allocation.GetSummary(ctx)
+		if err != nil {
+			return err
+		}
+		u.isLastWriterWins = summary.Settings.LastWriterWins
+	}
 	u.batch = u.Allocation.NewBatch()
 	defer u.batch.Abort()
 	for _, file := range files {
 		if file.Local != nil && !file.NeedsWrite() && !u.IfAbsent {
-			u.batch.RequirePath(u.GetStoredPath(file), u.makeCondition(file))
+			u.batch.RequirePath(u.GetStoredPath(file), u.requireListedVersion(file))
 		}
 	}
 	if err := errors.Join(u.writeFiles(ctx, files), u.checkNothingSkipped()); err != nil {

@@ -28,9 +28,12 @@ type Target struct {
 	Parent *os.Root
 	// Name has one component.
 	Name string
-	// Expected is the state that the scan saw, or nil if the file was absent. Unless IsForced, any other state is ErrLocalEdit.
+	// Expected is the state that the scan saw, or nil if the file was absent. Unless IsUnchecked, any other state is ErrLocalEdit.
 	Expected *plan.Local
+	// IsForced also replaces a special file or, with a trash, an open one, and accepts a filesystem with ErrUnsafeRename.
 	IsForced bool
+	// IsUnchecked, which requires IsForced, is for a command without a scan.
+	IsUnchecked bool
 	// Writers, unless nil, protects an open file that has neither a lease nor a trash.
 	Writers *WriterIndex
 	// WidensParent lets the download change a read-only Parent. Only one Target of a directory may do so at a time.
@@ -104,17 +107,22 @@ func (t *Target) checkUnchanged() (*plan.Local, error) {
 	}
 	if t.Expected != nil && current.HasSameStat(t.Expected) {
 		current.Digest = t.Expected.Digest
-	} else if !t.IsForced {
+	} else if isSpecial := current.Mode.Type()&^fs.ModeSymlink != 0; !t.IsUnchecked && (!t.IsForced || !isSpecial) {
 		return nil, ErrLocalEdit
 	}
-	if !current.Mode.IsRegular() || (t.IsForced && t.ReserveTrash != nil) {
-		return current, nil // The trash keeps the later writes.
+	if t.mayBeOpen(current) {
+		return current, nil
 	}
 	isOpen, isKnown := FindWriter(t.getPath(t.Name))
 	if isOpen || (!isKnown && t.Writers != nil && t.ReserveTrash == nil && t.Writers.hasWriter(t.getPath(t.Name))) {
 		return current, ErrOpenForWriting
 	}
 	return current, nil
+}
+
+// mayBeOpen reports whether a writer is no reason to keep a file with state. The trash keeps the later writes.
+func (t *Target) mayBeOpen(state *plan.Local) bool {
+	return !state.Mode.IsRegular() || (t.IsForced && t.ReserveTrash != nil)
 }
 
 // reserveName returns where the old file goes.
@@ -141,7 +149,7 @@ func (t *Target) renameTemporary(temporary *Temporary) error {
 	if err != nil {
 		return err
 	}
-	if current == nil || (t.IsForced && t.ReserveTrash == nil) {
+	if current == nil || (t.IsUnchecked && t.ReserveTrash == nil) {
 		return t.moveFile(temporary.Name, t.Name)
 	}
 	displaced, err := t.reserveName(current, temporary.Local)
@@ -153,7 +161,7 @@ func (t *Target) renameTemporary(temporary *Temporary) error {
 		return err
 	}
 	if err = t.renameFile(displaced, t.Name, renameExchange); err == nil {
-		if t.IsForced || t.hasState(displaced, current) {
+		if t.IsUnchecked || t.hasState(displaced, current) {
 			return t.releaseFile(displaced)
 		}
 		if t.renameFile(displaced, t.Name, renameExchange) != nil || !t.hasState(displaced, temporary.Local) {
@@ -196,7 +204,7 @@ func (t *Target) displaceFile(expected *plan.Local, displaced string, replace fu
 		return err
 	}
 	err := ErrLocalEdit
-	if t.IsForced || t.hasState(displaced, expected) {
+	if t.IsUnchecked || t.hasState(displaced, expected) {
 		err = replace()
 	}
 	if err == nil {
@@ -217,21 +225,23 @@ func (t *Target) keepDisplacedFile(displaced string) error {
 	return fmt.Errorf("%w; one save is beside it, as %s", ErrLocalEdit, keptName)
 }
 
-// hasState ignores the change time, which a rename sets. A file that a writer has opened counts as changed.
+// hasState ignores the change time, which a rename sets. A file that a writer has opened counts as changed, unless mayBeOpen.
 func (t *Target) hasState(name string, expected *plan.Local) bool {
 	current, _ := StatFile(t.getPath(name))
 	if current == nil {
 		return false
 	}
 	current.ChangeTime = expected.ChangeTime
-	return current.HasSameStat(expected) && (!current.Mode.IsRegular() || !IsOpenForWriting(t.getPath(name)))
+	return current.HasSameStat(expected) && (t.mayBeOpen(current) || !IsOpenForWriting(t.getPath(name)))
 }
 
 func (t *Target) moveFile(source, target string) error {
-	if t.IsForced {
-		return t.renameFile(source, target, 0)
+	if !t.IsUnchecked {
+		if err := t.renameIfAbsent(source, target); !t.IsForced || !errors.Is(err, ErrUnsafeRename) {
+			return err
+		}
 	}
-	return t.renameIfAbsent(source, target)
+	return t.renameFile(source, target, 0)
 }
 
 // renameIfAbsent returns ErrLocalEdit if target exists.

@@ -154,7 +154,7 @@ func TestOnlyTheTemporariesOfTheGivenNamesAreRemoved(t *testing.T) {
 
 func openWithoutTrash(t *testing.T, flags int) (*Target, *os.File) {
 	target, _ := createTarget(t, func(string) {})
-	target.IsForced, target.Writers, target.ReserveTrash = true, new(WriterIndex), nil
+	target.IsForced, target.IsUnchecked, target.Writers, target.ReserveTrash = true, true, new(WriterIndex), nil
 	file, err := os.OpenFile(target.getPath("file"), flags, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { file.Close() })

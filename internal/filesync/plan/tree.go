@@ -21,6 +21,24 @@ func (p Policy) PlanTree(files []*File) {
 	for name, group := range p.findTypeChanges(files) {
 		p.planTypeChange(name, group)
 	}
+	if p.IsUpload && !p.Force {
+		keepDeletedDirectories(files)
+	}
+}
+
+// keepDeletedDirectories stores no marker for a directory that has only recorded files which are gone from the allocation.
+// It has no Base of its own if it was stored without a marker. A directory precedes its content in files.
+func keepDeletedDirectories(files []*File) {
+	hasBaseBelow, hasStoredBelow := map[string]bool{}, map[string]bool{}
+	for _, f := range slices.Backward(files) {
+		isNewDirectory := f.Type.IsDir() && f.Action == Transfer && f.Stored == nil && f.Base == nil && f.Name != ""
+		if isNewDirectory && hasBaseBelow[f.Name] && !hasStoredBelow[f.Name] {
+			f.Action = Keep
+		}
+		parent := GetParentName(f.Name)
+		hasBaseBelow[parent] = hasBaseBelow[parent] || hasBaseBelow[f.Name] || f.Base != nil
+		hasStoredBelow[parent] = hasStoredBelow[parent] || hasStoredBelow[f.Name] || f.Stored != nil || f.Action == Transfer
+	}
 }
 
 // PlanIfAbsent is PlanTree for an upload in which each stored name is a conflict, whatever its type.

@@ -8,12 +8,15 @@ import (
 	"iter"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/picoleta/ostraka/internal/filesync/localfs"
 )
 
 const (
@@ -58,6 +61,45 @@ func openForUpdate(path string, flags int, mode os.FileMode) (*os.File, error) {
 	return file, nil
 }
 
+// detachDatabase replaces path by a copy if it has another hard link, as after cp -al.
+// bbolt writes in place, so the other working copy would get Bases that do not describe its files.
+func detachDatabase(path string) error {
+	if state, _ := localfs.StatFile(path); state == nil || !state.HasHardLinks {
+		return nil
+	}
+	shared, err := os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = shared.Close() }()
+	if err := syscall.Flock(int(shared.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	info, err := shared.Stat()
+	if err != nil {
+		return err
+	}
+	if current, err := localfs.StatFile(path); current == nil || !current.HasHardLinks || current.Inode != localfs.NewLocal(info).Inode {
+		return err // Another command has held the lock, and detached one of the links.
+	}
+	directory := filepath.Dir(path)
+	temporaryPath := directory + "/." + databaseName
+	_ = os.Remove(temporaryPath) // A killed command may have left it.
+	temporary, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	localfs.CopyAccess(temporaryPath, info)
+	_, err = temporary.ReadFrom(shared)
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+		err = os.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return localfs.SyncPath(directory)
+}
+
 // runTransaction opens the database for one transaction. bbolt maps the file, and faults or panics if it is damaged.
 func runTransaction(path string, isWritable bool, use func(*bbolt.Tx) error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -68,6 +110,9 @@ func runTransaction(path string, isWritable bool, use func(*bbolt.Tx) error) (er
 	}()
 	options, run := &bbolt.Options{ReadOnly: !isWritable, Timeout: databaseTimeout}, (*bbolt.DB).View
 	if isWritable {
+		if err := detachDatabase(path); err != nil {
+			return err
+		}
 		options.OpenFile, run = openForUpdate, (*bbolt.DB).Update
 	}
 	database, err := bbolt.Open(path, 0o600, options)

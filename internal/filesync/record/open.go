@@ -62,6 +62,8 @@ type Record struct {
 	owners map[string]*store
 	// directories has each existing directory as this command first saw it.
 	directories map[string]localfs.Directory
+	// outerTrashes has those of other working copies around the Location, by their roots.
+	outerTrashes map[string]*Trash
 
 	saveMutex   sync.Mutex // orders the calls of Save, and guards the fields below
 	filesystems []*os.File
@@ -71,7 +73,7 @@ type Record struct {
 func newRecord(location Location, options Options) (*Record, error) {
 	resolved, err := location.resolvePairing()
 	r := &Record{location: location, options: options, pairing: resolved, directories: map[string]localfs.Directory{}}
-	r.scope = r.getLocalPath(location.Name)
+	r.scope, r.outerTrashes = r.getLocalPath(location.Name), map[string]*Trash{}
 	return r, err
 }
 
@@ -99,6 +101,7 @@ func (r *Record) openTopStore(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	scope := r.scope
 	r.stores = []*store{locked}
 	if err := r.lockStore(ctx, locked); err != nil {
 		return false, err
@@ -106,20 +109,28 @@ func (r *Record) openTopStore(ctx context.Context) (bool, error) {
 	top := locked
 	if locked.lock != nil { // The command that held the lock may have created, migrated or merged the store.
 		clear(r.directories)
-		if top, err = r.findTopStore(); err != nil || top.pairing != locked.pairing {
+		if top, err = r.findTopStore(); err != nil || top.pairing != locked.pairing || r.scope != scope {
 			return false, err
 		}
 		top.lock = locked.lock
 	}
 	r.stores, r.trashes, r.owners = []*store{top}, []*Trash{top.trash}, map[string]*store{}
 	for parent := range plan.IterateParents(r.pairing.directory + "/") {
+		if len(parent) > len(top.directory) && len(parent) >= len(r.scope) && hasStore(parent) {
+			break // findOwner merges that store.
+		}
 		r.owners[parent] = top
+		if len(parent) > len(top.directory) && hasStore(parent) { // A merged working copy has left its trash there.
+			r.trashes = append(r.trashes, &Trash{root: parent})
+		}
 	}
 	if err := r.loadStore(top); err != nil {
 		return false, err
 	}
+	if err := r.findOwner(ctx, r.pairing.directory); err != nil {
+		return false, err
+	}
 	// Only all files of a replaced directory show whether it is a backup.
-	scope := r.scope
 	for key, entry := range top.values {
 		localPath, _ := parseKey(key)
 		for count := r.countReplacedParents(top, localPath, entry); count > 0 && len(localPath) > len(top.directory); count-- {
@@ -131,18 +142,27 @@ func (r *Record) openTopStore(ctx context.Context) (bool, error) {
 	return r.scope == scope, nil
 }
 
-// findTopStore returns the innermost store at or above the Location on the same mount, or else a new one at its directory.
+// findTopStore returns the outermost store at or above the Location on the same mount, or else a new one at its directory.
+// A store within that one, as a command through a bind mount leaves it, must be merged as a whole, so the scope grows to its root.
 func (r *Record) findTopStore() (*store, error) {
-	own, err := r.findStore(r.pairing)
-	candidate := own
-	for err == nil && !candidate.exists {
+	top, err := r.findStore(r.pairing)
+	for candidate := top; err == nil; {
 		parent, hasParent := candidate.findParent()
 		if !hasParent || r.statDirectory(candidate.directory).IsMountRoot {
-			return own, nil
+			break
 		}
-		candidate, err = r.findStore(parent)
+		if top.exists && (top.legacy != nil || unix.Access(getStorePath(parent.directory, databaseName), unix.W_OK) != nil) {
+			candidate = &store{pairing: parent}
+			continue
+		}
+		if candidate, err = r.findStore(parent); err == nil && candidate.exists {
+			if top.exists && len(top.directory) < len(r.scope) {
+				r.scope = top.directory
+			}
+			top = candidate
+		}
 	}
-	return candidate, err
+	return top, err
 }
 
 // findStore returns the store whose root is at p, which need not exist.
@@ -251,67 +271,6 @@ func (r *Record) statDirectory(directory string) localfs.Directory {
 		r.directories[directory] = status
 	}
 	return status
-}
-
-// findOwner sets r.owners for a directory in the scope. It opens the store of a mount point,
-// and merges that of another working copy into the one around it, which must keep the entries when that directory is deleted.
-func (r *Record) findOwner(ctx context.Context, directory string) error {
-	if r.owners[directory] != nil {
-		return nil
-	}
-	if err := r.findOwner(ctx, plan.GetParentName(directory)); err != nil {
-		return err
-	}
-	outer, status := r.owners[plan.GetParentName(directory)], r.statDirectory(directory)
-	r.owners[directory] = outer
-	if status.Identity == 0 || (!status.IsMountRoot && !hasStore(directory)) {
-		return nil
-	}
-	inner, err := r.lockInnerStore(ctx, outer.getDescendant(directory), status.IsMountRoot)
-	r.trashes = append(r.trashes, inner.trash)
-	if err != nil || (!status.IsMountRoot && !inner.exists) {
-		inner.releaseLock()
-		return err
-	}
-	r.stores = append(r.stores, inner)
-	if err := r.loadStore(inner); err != nil {
-		return err
-	}
-	for key := range outer.values {
-		if len(key) > len(directory) && isWithin(plan.GetParentName(key), directory) {
-			outer.setValue(key, nil) // It describes another directory that had this path.
-		}
-	}
-	if status.IsMountRoot || outer.lock == nil {
-		r.owners[directory] = inner
-		return nil
-	}
-	for key, entry := range inner.values {
-		outer.setValue(key, entry)
-	}
-	clear(inner.values)
-	defer inner.releaseLock()
-	if err := outer.saveUpdates(outer.takeUpdates()); err != nil {
-		return err
-	}
-	return inner.deleteBucket()
-}
-
-// lockInnerStore returns the store at p as the last command on it has left it.
-func (r *Record) lockInnerStore(ctx context.Context, p pairing, isMountRoot bool) (*store, error) {
-	// A command that began before the outer store existed takes its lock before it creates the database.
-	mayBeCreated := !hasDatabase(getStorePath(p.directory, databaseName)) && unix.Access(getStorePath(p.directory, lockName), unix.W_OK) == nil
-	locked, err := r.findStore(p)
-	// Nothing can be fetched into a read-only mount, so it needs no record.
-	if err == nil && (locked.exists || mayBeCreated || (isMountRoot && unix.Access(p.directory, unix.W_OK) == nil)) {
-		err = r.lockStore(ctx, locked)
-	}
-	if err != nil || locked.lock == nil {
-		return locked, err
-	}
-	inner, err := r.findStore(p)
-	inner.lock = locked.lock
-	return inner, err
 }
 
 // IsWorkingCopy reports whether a record existed at or above the Location, or, after AttachEntries, below it.

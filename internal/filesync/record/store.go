@@ -40,6 +40,8 @@ type store struct {
 	// exists means that the database has bucket, or that legacy has a working copy with this root.
 	exists bool
 	legacy *legacyRecord
+	// isUnwritable is set for the root of a mount in which the command can create no store.
+	isUnwritable bool
 	// lock is nil unless the command may write the store.
 	lock *os.File
 	// identity is that of DirectoryName.

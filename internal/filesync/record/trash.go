@@ -39,7 +39,7 @@ type Trash struct {
 }
 
 // GetTrash returns the trash for the files of localPath's directory, or nil. For a Location without a record,
-// that is the trash of any working copy around it, if UseExisting has opened it.
+// that is the trash of any working copy around it.
 func (r *Record) GetTrash(localPath string) *Trash {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -47,16 +47,18 @@ func (r *Record) GetTrash(localPath string) *Trash {
 	if owner := r.owners[directory]; owner.lock != nil {
 		return owner.trash
 	}
-	for ; r.options.Mode == UseExisting; directory = plan.GetParentName(directory) {
+	for ; ; directory = plan.GetParentName(directory) {
 		if hasStore(directory) && unix.Access(getStorePath(directory, databaseName), unix.W_OK) == nil {
-			r.trashes = append(r.trashes, &Trash{root: directory})
-			return r.trashes[len(r.trashes)-1]
+			if r.outerTrashes[directory] == nil {
+				r.outerTrashes[directory] = &Trash{root: directory}
+				r.trashes = append(r.trashes, r.outerTrashes[directory])
+			}
+			return r.outerTrashes[directory]
 		}
 		if directory == "" || r.statDirectory(directory).IsMountRoot {
-			break
+			return nil
 		}
 	}
-	return nil
 }
 
 // ReservePath returns the path to which the file at localPath moves. Any state of it other than states is a LateWrite.
