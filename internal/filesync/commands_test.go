@@ -14,6 +14,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/filesync/plan"
+	"github.com/picoleta/ostraka/internal/filesync/record"
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
@@ -30,6 +31,7 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 	for name, test := range map[string]func(*treeFixture){
 		"forced-upload": testForcedUploadKeepsLaterSaves, "forced-atomic": testForcedAtomicUploadKeepsSaveBeforeItsListing,
 		"forced-download": testForcedDownloadKeepsLaterSaves, "no-record": testDownloadWithoutRecordUsesTheTrash,
+		"full-disk":   testFullDiskDeletesNoEditFromTheTrash,
 		"second-type": testPutGivesNoNameASecondType, "no-marker": testUploadRestoresNoDirectoryWithoutMarker,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -120,6 +122,22 @@ func testDownloadWithoutRecordUsesTheTrash(f *treeFixture) {
 	require.NoError(f, err)
 	replaced, _ := filepath.Glob(f.directory + "/.ostraka/trash/*/textures/wood")
 	require.Len(f, replaced, 1)
+}
+
+func testFullDiskDeletesNoEditFromTheTrash(f *treeFixture) {
+	f.storeFiles("first", "edited", "unchanged")
+	f.transferTree(plan.Policy{}, nil)
+	f.writeFiles("edit", "edited")
+	f.storeFiles("second", "edited", "unchanged")
+	f.transferTree(plan.Policy{Force: true}, nil)
+	getIdentity := func() (string, error) { return f.allocation.GetIdentity(f.Context()) }
+	location := record.Location{GetIdentity: getIdentity, Prefix: "tree/", Directory: f.directory}
+	r, err := record.Open(f.Context(), location, record.Options{Mode: record.UseExisting})
+	require.NoError(f, err)
+	defer r.Close()
+	r.ShrinkTrash(1 << 62)
+	kept, _ := filepath.Glob(f.directory + "/.ostraka/trash/*/edited")
+	require.Len(f, kept, 1)
 }
 
 func testPutGivesNoNameASecondType(f *treeFixture) {

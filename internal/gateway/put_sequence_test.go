@@ -79,6 +79,9 @@ func testFFmpegPutsOnPooledConnectionsAreStored(f *fixture) {
 		require.NoError(f, request.Write(socket))
 		require.Equal(f, http.StatusOK, f.readStatus(socket, request), "step %d", index)
 		f.requireContent("frame", content)
+		if index == 0 {
+			time.Sleep(overlapMargin) // The gateway has accepted the other connections, which now become idle.
+		}
 	}
 	require.Equal(f, http.StatusOK, f.sendAsFFmpeg("frame", makeData(100))())
 	f.requireContent("frame", makeData(100))

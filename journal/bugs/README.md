@@ -237,3 +237,5 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [`put -r` brought back a deleted directory that had no marker](upload-restored-unmarked-directory.md)
 - [`get -r` stopped at one unavailable file](download-stopped-at-unavailable-file.md)
 - [`watch` reported a copy of an earlier version as one of the current file](watch-misreported-version-copy.md)
+- [A client's close hid up to 50 ms of its request's age](close-advanced-arrival-time.md)
+- [A full disk deleted the only copy of an edit from the trash](full-disk-emptied-edit-from-trash.md)

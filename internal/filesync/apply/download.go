@@ -247,8 +247,12 @@ func (d *Download) newTarget(parent *os.Root, file *plan.File) *localfs.Target {
 	}
 	if trash := d.Record.GetTrash(file.LocalPath); trash != nil {
 		target.ReserveTrash = func(states ...*plan.Local) (string, error) {
-			if old := states[0]; old.Mode.IsRegular() && old.Digest == (plan.Digest{}) {
+			old := states[0]
+			if old.Mode.IsRegular() && old.Digest == (plan.Digest{}) {
 				old.Digest = localfs.HashContent(file.LocalPath, 0, io.Discard) // It tells a write from a new time.
+			}
+			if d.Policy.Force && old.Mode.IsRegular() && d.Record.IsWorkingCopy() && !file.HasStoredContent(old.Digest) {
+				return trash.GetEditTrash().ReservePath(file.LocalPath, d.getRetention(), states...)
 			}
 			return trash.ReservePath(file.LocalPath, d.getRetention(), states...)
 		}

@@ -115,6 +115,12 @@ func (e *Entry) archiveBase(isFetch bool) {
 	}
 }
 
+// HasStoredContent reports whether the file had the content with digest on both sides at some time.
+func (e *Entry) HasStoredContent(digest Digest) bool {
+	isEarlier := slices.ContainsFunc(e.Earlier, func(earlier EarlierBase) bool { return earlier.Digest == digest })
+	return isEarlier || (e.Base != nil && e.Base.Local.Digest == digest)
+}
+
 // AllowContent makes a local file with digest an edit, although an EarlierBase has that content.
 func (e *Entry) AllowContent(digest Digest) {
 	e.Earlier = slices.DeleteFunc(e.Earlier, func(earlier EarlierBase) bool { return earlier.Digest == digest })

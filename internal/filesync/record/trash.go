@@ -23,6 +23,8 @@ const (
 	trashName = "trash"
 	// batchTimeLayout begins the name of a command's directory in the trash, which ends with a random part.
 	batchTimeLayout = "until-20060102T150405Z-"
+	// editsSuffix ends the name of a directory whose files stay until their expiry, because no allocation has their content.
+	editsSuffix = "-edits"
 	// indexSuffix names the file beside that directory that has a line of indexFormat for each expected state of its files.
 	indexSuffix = ".index"
 	indexFormat = "%q %d %d %d %x\n"
@@ -30,12 +32,23 @@ const (
 
 // Trash keeps the inodes that downloads have replaced or deleted, because a program may still write to one.
 type Trash struct {
-	root string
+	root, batchSuffix string
 
 	mutex sync.Mutex // guards the fields below
 	// batch is the directory of this command, and isCreated has the local directories that it mirrors.
 	batch     string
 	isCreated map[string]bool
+	edits     *Trash
+}
+
+// GetEditTrash returns the part of t that does not yield its space.
+func (t *Trash) GetEditTrash() *Trash {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.edits == nil {
+		t.edits = &Trash{root: t.root, batchSuffix: editsSuffix}
+	}
+	return t.edits
 }
 
 // GetTrash returns the trash for the files of localPath's directory, or nil. For a Location without a record,
@@ -66,7 +79,7 @@ func (t *Trash) ReservePath(localPath string, retention time.Duration, states ..
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.batch == "" {
-		batch := getStorePath(t.root, trashName) + "/" + time.Now().Add(retention).UTC().Format(batchTimeLayout) + rand.Text()[:8]
+		batch := getStorePath(t.root, trashName+"/"+time.Now().Add(retention).UTC().Format(batchTimeLayout)+rand.Text()[:8]+t.batchSuffix)
 		if err := errors.Join(createMirror(getStorePath(t.root, trashName), t.root), createMirror(batch, t.root)); err != nil {
 			return "", err
 		}
@@ -135,7 +148,7 @@ func (r *Record) FindLateWrites() (writes []LateWrite) {
 }
 
 // ShrinkTrash deletes the expired files, and then the oldest ones while a trash exceeds the free space that neededBytes would leave.
-// It keeps each file that is modified or open for writing. What it fails to delete only takes space.
+// It keeps each file that is modified or open for writing, and unexpired edits. What it fails to delete only takes space.
 func (r *Record) ShrinkTrash(neededBytes int64) {
 	for _, t := range r.trashes {
 		var filesystem unix.Statfs_t
@@ -148,7 +161,7 @@ func (r *Record) ShrinkTrash(neededBytes int64) {
 			for _, states := range index {
 				spareBytes -= states[0].Size
 			}
-			if !isExpired && spareBytes >= 0 {
+			if !isExpired && (spareBytes >= 0 || strings.HasSuffix(batch, editsSuffix)) {
 				continue
 			}
 			if removeUnmodified(batch, "", index, isExpired) {

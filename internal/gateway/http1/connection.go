@@ -31,7 +31,8 @@ const (
 type connection struct {
 	server *server
 	// number rises in the order in which the server accepts connections.
-	number uint64
+	number     uint64
+	acceptTime time.Time
 	// isReused is set after the first request.
 	isReused bool
 	socket   socket

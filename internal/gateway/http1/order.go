@@ -18,10 +18,10 @@ func (p Position) IsBefore(other Position) bool {
 	return p.arrivalTime.Before(other.arrivalTime)
 }
 
-// makePosition follows the parsing of a request. A connection that stays open may be a proxy's, and unused until this request.
+// makePosition follows the parsing of a request. A proxy may have kept its connection unused until this request.
 func (c *connection) makePosition() Position {
 	position := Position{arrivalTime: c.request.ArrivalTime}
-	if !c.isReused && c.request.isLast {
+	if !c.isReused && (c.request.isLast || position.arrivalTime.Sub(c.acceptTime) < maxArrivalError) {
 		position.connectionNumber = c.number
 	}
 	c.isReused = true

@@ -89,7 +89,7 @@ func (s *server) startConnection(lifetime context.Context, socket net.Conn) {
 	}
 	c := newConnection(s, socket)
 	s.acceptedCount++
-	c.number = s.acceptedCount
+	c.number, c.acceptTime = s.acceptedCount, time.Now()
 	s.connections[c] = struct{}{}
 	s.goroutines.Go(func() {
 		c.serveRequests(lifetime)

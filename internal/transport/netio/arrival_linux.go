@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// maxTickError bounds the error of an age from TCP_INFO, which counts timer ticks of up to 10 ms that can be late.
+	maxTickLength = 10 * time.Millisecond
+	// maxTickError bounds the error of an age from TCP_INFO, which counts timer ticks that can be late.
 	maxTickError = 50 * time.Millisecond
 	// maxMeasurementDuration reveals a pause of the process between the kernel's reading of its clock and ours.
 	maxMeasurementDuration = time.Millisecond
@@ -41,13 +42,21 @@ func (t *transfer) measureArrival(descriptor uintptr) (arrival Arrival, isEmpty 
 		}
 		age := time.Duration(info.Last_data_recv) * time.Millisecond
 		if age > 0 {
-			// The timestamp is precise, but follows the steps of the wall clock. So the monotonic age bounds it.
-			age = max(min(peekTimestampAge(descriptor, now), age+maxTickError), age-maxTickError, 0)
+			age = combineAges(age, peekTimestampAge(descriptor, now), info.State != unix.BPF_TCP_ESTABLISHED)
 		}
 		if time.Since(now) < maxMeasurementDuration {
 			return Arrival{Time: now.Add(-age), HasEarlierPackets: info.Data_segs_in-t.readPacketCount > 1}, false
 		}
 	}
+}
+
+// combineAges prefers the timestamp, which is precise. The monotonic tickAge bounds it, because it follows the steps of the wall clock.
+func combineAges(tickAge, timestampAge time.Duration, hasPeerClosed bool) time.Duration {
+	// The kernel merges a FIN into the unread data, which then has its timestamp. Such a peer has given up, so an early time is harmless.
+	if hasPeerClosed && timestampAge < tickAge-maxTickLength {
+		return tickAge + maxTickLength
+	}
+	return max(min(timestampAge, tickAge+maxTickError), tickAge-maxTickError, 0)
 }
 
 // readTCPInfo leaves info zero for a socket of another protocol. Unlike unix.GetsockoptTCPInfo, it does not notify the scheduler.

@@ -32,7 +32,10 @@ func TestArrivalTimeIncludesTheTimeBeforeAcceptAndRead(t *testing.T) {
 		receiver.TimeNextRead()
 		_, err = receiver.Read(make([]byte, 100))
 		require.NoError(t, err)
-		require.WithinRange(t, receiver.TakeArrival().Time, earliest.Add(-maxMeasurementDuration), latest.Add(4*maxTickError))
+		arrivalTime := receiver.TakeArrival().Time
+		require.NotEqual(t, arrivalTime.Round(0), arrivalTime, "arrivalTime must have a monotonic reading")
+		// The timestamp is a reading of the wall clock, which may be adjusted during the sleep.
+		require.WithinRange(t, arrivalTime.Round(0), earliest.Add(-maxMeasurementDuration), latest.Add(4*maxTickError))
 		now := time.Now()
 		require.False(t, receiver.TakeArrival().Time.Before(now))
 	}
@@ -40,6 +43,12 @@ func TestArrivalTimeIncludesTheTimeBeforeAcceptAndRead(t *testing.T) {
 	receiver.TimeNextRead()
 	_, err = receiver.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestCloseDoesNotAdvanceTheArrivalTime(t *testing.T) {
+	require.Equal(t, 40*time.Millisecond+maxTickLength, combineAges(40*time.Millisecond, time.Millisecond, true))
+	require.Equal(t, 38*time.Millisecond, combineAges(40*time.Millisecond, 38*time.Millisecond, true), "the peer closed at once")
+	require.Equal(t, time.Millisecond, combineAges(40*time.Millisecond, time.Millisecond, false), "a tick was late")
 }
 
 func BenchmarkRoundTrip(b *testing.B) {
