@@ -224,8 +224,10 @@ func checkOuterDownloadRevertsNoInnerUpload(p *copyPair) {
 	}
 	// The download keeps waiting for the old inode.
 	require.NoError(p, os.Remove(lock.Name()))
+	// The upload acts as one that began before the outer record existed. A later one would wait for the download.
+	require.NoError(p, os.Rename(outer+"/.ostraka", outer+"/hidden"))
 	p.runCommand(0, "put", "-r", outer+"/sub", p.remote+"/sub")
-	require.NoError(p, errors.Join(lock.Close(), download.Wait()))
+	require.NoError(p, errors.Join(os.Rename(outer+"/hidden", outer+"/.ostraka"), lock.Close(), download.Wait()))
 	require.Equal(p, map[string]string{"a": "a0", "b": "b0", "sub/c": "c1", "sub/new": "c1"}, readTree(p.T, outer))
 }
 
