@@ -79,7 +79,7 @@ func (u *Upload) newGuard() *plan.DeletionGuard {
 
 // makeCondition leaves a forced write to the conflict check, which begins with the command, and so before the listing of file.
 func (u *Upload) makeCondition(file *plan.File) client.Condition {
-	if u.Policy.Force && !(u.IsAtomic && (u.IfAbsent || u.isLastWriterWins)) {
+	if needsCondition := u.IsAtomic && (u.IfAbsent || u.isLastWriterWins); u.Policy.Force && !needsCondition {
 		return client.Condition{}
 	}
 	return u.requireListedVersion(file)

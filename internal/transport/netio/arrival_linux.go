@@ -37,8 +37,8 @@ func (t *transfer) measureArrival(descriptor uintptr) (arrival Arrival, isEmpty 
 		readTCPInfo(descriptor, &info)
 		if info.Bytes_received <= readCount {
 			t.readPacketCount = info.Data_segs_in
-			// A kernel without the counter reports 0.
-			return Arrival{}, readCount > 0 && info.Bytes_received == readCount && info.State == unix.BPF_TCP_ESTABLISHED
+			// A kernel without the counters reports no segment either.
+			return Arrival{}, info.Segs_in > 0 && info.Bytes_received == readCount && info.State == unix.BPF_TCP_ESTABLISHED
 		}
 		age := time.Duration(info.Last_data_recv) * time.Millisecond
 		if age > 0 {

@@ -45,6 +45,22 @@ func TestArrivalTimeIncludesTheTimeBeforeAcceptAndRead(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
+// A pause between the measurement and an attempt to read would leave the data of that pause without a time.
+func TestNewConnectionIsNotReadBeforeItHasData(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	sender, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer sender.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	receiver, isEmpty := Wrap(accepted), false
+	require.NoError(t, receiver.raw.Control(func(descriptor uintptr) { _, isEmpty = receiver.reader.measureArrival(descriptor) }))
+	require.True(t, isEmpty)
+}
+
 func TestCloseDoesNotAdvanceTheArrivalTime(t *testing.T) {
 	require.Equal(t, 40*time.Millisecond+maxTickLength, combineAges(40*time.Millisecond, time.Millisecond, true))
 	require.Equal(t, 38*time.Millisecond, combineAges(40*time.Millisecond, 38*time.Millisecond, true), "the peer closed at once")
