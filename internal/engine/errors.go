@@ -108,6 +108,9 @@ func MakeInvalidError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
 }
 
+// ErrContentExpired is the ErrUnavailable of a commit whose staged content the members have aborted. The commit has had no effect.
+var ErrContentExpired = fmt.Errorf("%w: %s", ErrUnavailable, history.StatusBlobAborted)
+
 var errVersionNotGranted = fmt.Errorf("%w: %s (an admin gives it with 'ostraka key grant ACCESS_KEY --history')",
 	ErrPermission, history.StatusVersionNotGranted)
 
@@ -120,7 +123,7 @@ var statusErrors = map[history.Status]error{
 	history.StatusDeleted:           ErrAllocationNotFound,
 	history.StatusNotEmpty:          ErrAllocationNotEmpty,
 	history.StatusQuotaExceeded:     ErrQuotaExceeded,
-	history.StatusBlobAborted:       fmt.Errorf("%w: %s", ErrUnavailable, history.StatusBlobAborted),
+	history.StatusBlobAborted:       ErrContentExpired,
 	history.StatusBaseUncertain:     ErrBaseUncertain,
 	history.StatusVersionPruned:     ErrVersionPruned,
 	history.StatusVersionNotGranted: errVersionNotGranted,

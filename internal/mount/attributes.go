@@ -280,7 +280,7 @@ func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, 
 	return f.serveRequest(interrupted, header, func(ctx context.Context, n *node) (err error) {
 		state := new(history.State)
 		if n.volume != nil {
-			if state, err = n.volume.ReadState(ctx); err != nil {
+			if state, err = f.readState(ctx, n.volume); err != nil {
 				return err
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -213,6 +214,9 @@ func codeBase(b *base, c *codec.Codec) {
 	})
 	codec.Int(c, &b.scope)
 	codec.Uint(c, &b.removal)
+	failure := uint32(b.failure)
+	codec.Uint(c, &failure)
+	b.failure = syscall.Errno(failure)
 	c.Bool(&b.isHint)
 	c.Bool(&b.hasRead)
 	c.Bool(&b.isSaver)

@@ -149,7 +149,7 @@ func (c livenessCache) removeUnusedBases(bases []base) (kept []base) {
 		hasOrigin := b.origin != nil && !slices.ContainsFunc(kept, func(older base) bool {
 			return older.origin != nil && older.stamp == b.stamp && older.holder.sharesSession(b.holder)
 		})
-		if found := c.findLiveness(b.holder); found.isRunning || found.hasSession && (isInherited || hasOrigin || b.isSaver) {
+		if found := c.findLiveness(b.holder); found.isRunning || found.hasSession && (isInherited || hasOrigin || b.isSaver || b.failure != 0) {
 			kept = append(kept, b)
 		}
 	}

@@ -5,6 +5,7 @@ package mount
 import (
 	"math"
 	"slices"
+	"syscall"
 )
 
 // This file has the rule of docs/mount.md, "Conflicts". A save may replace only the version that its process has seen, its base.
@@ -22,6 +23,8 @@ type base struct {
 	// scope selects the processes that inherit the base. A value above 0 limits them to the descendants of holder.lineage[scope-1].
 	scope   int32
 	removal removal
+	// failure, unless 0, means that holder has changed the file, and that no save has stored that change under its name.
+	failure syscall.Errno
 	// isHint means that holder has only created, moved or begun to change the file. stamp is then no base.
 	isHint  bool
 	hasRead bool
@@ -170,7 +173,8 @@ func (t *baseTable) recordRead(path string, p process, seen *entry) {
 }
 
 // recordChange follows the creation of stored, or a first unsaved change of it, through a handle from opened.
-func (t *baseTable) recordChange(path string, p process, stored stamp, opened *creation) {
+// With isPending, the change counts as failed until its save, so that even a crash of the mount cannot hide its loss.
+func (t *baseTable) recordChange(path string, p process, stored stamp, opened *creation, isPending bool) {
 	writer := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		own := findBaseOf(bases, writer)
@@ -181,8 +185,38 @@ func (t *baseTable) recordChange(path string, p process, stored stamp, opened *c
 		if !own.hasRead && (own.origin == nil || own.stamp.fileID != stored.fileID) {
 			own.origin = opened
 		}
+		if own.isHint && own.stamp != stored {
+			own.stamp, own.isSaver = stored, false
+		}
+		if isPending && own.stamp == stored {
+			own.failure = syscall.EIO
+		}
 		return bases
 	})
+}
+
+// recordFailure follows a failed save by p of its change to stored, or with ESTALE a conflict.
+func (t *baseTable) recordFailure(path string, p process, stored stamp, failure syscall.Errno) {
+	saver := t.getHolder(p)
+	t.updateBases(path, func(bases []base) []base {
+		if own := findBaseOf(bases, saver); own != nil && (own.stamp == stored || failure == syscall.ESTALE) {
+			own.failure = failure
+		}
+		return bases
+	})
+}
+
+// findFailure returns the error, or 0, with which a process of userID has failed to save the temporary file stored.
+// Many programs ignore the error of close, and would rename the file as if it had their content.
+func (t *baseTable) findFailure(path string, userID uint32, stored *entry) syscall.Errno {
+	for _, b := range t.getBases(path) {
+		// After a conflict, the path has another's file.
+		isSameFile := b.stamp == stored.stamp || b.failure == syscall.ESTALE
+		if b.failure != 0 && b.holder.userID == userID && isSameFile && (b.origin != nil || stored.size == 0) {
+			return b.failure
+		}
+	}
+	return 0
 }
 
 // recordSave follows the replacement of replaced, which is zero or unpublished if path was absent.
@@ -208,7 +242,8 @@ func (t *baseTable) recordReplacement(path string, p process, replaced stamp, sa
 		for i := range bases {
 			b := &bases[i]
 			isCurrent := b.stamp == replaced || replaced.contentVersion == 0 && b.removal >= removedSameVersion
-			if b.isSaver = b == own; b == own || isCurrent && b.holder.userID == p.userID {
+			b.isSaver, b.failure = b == own, 0
+			if b == own || isCurrent && b.holder.userID == p.userID {
 				b.stamp, b.scope, b.removal = saved.stamp, emptyScope, notRemoved
 			} else if b.origin = nil; b.stamp == previous && b.isInheritedBy(saver) {
 				b.scope = emptyScope
@@ -234,7 +269,7 @@ func (t *baseTable) recordAppend(path string, saver process, previous, saved sta
 	t.updateBases(path, func(bases []base) []base {
 		for i := range bases {
 			if b := &bases[i]; b.holder.userID == saver.userID && b.stamp == previous {
-				b.stamp = saved
+				b.stamp, b.failure = saved, 0
 			}
 		}
 		return bases
@@ -278,8 +313,12 @@ func (t *baseTable) recordRefusedSource(path string, p process) {
 	refused := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		for i := range bases {
-			if b := &bases[i]; b.holder != refused && b.holder.sharesSession(refused) {
+			b := &bases[i]
+			if b.holder != refused && b.holder.sharesSession(refused) {
 				b.origin = nil
+			}
+			if b.holder != refused && b.holder.userID == p.userID && b.failure == syscall.ESTALE {
+				b.failure = 0
 			}
 		}
 		return bases

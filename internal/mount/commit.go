@@ -172,6 +172,7 @@ func (f *fileSystem) applySave(n *node, result *history.Result, prepared *conten
 	e, previous := n.edit, n.entry
 	n.entry.applyContentResult(result)
 	n.entry.content = prepared.MakeVersion(n.volume.makeEntrySource(n.getPath(), &n.entry))
+	n.volume.quota.usedBytes += e.size - previous.size
 	n.entry.size, n.entry.attributes, n.edit = e.size, engine.DecodeAttributes(prepared.Body.Attributes), nil
 	if e.isAppend {
 		n.entry.appendBase = previous.appendBase

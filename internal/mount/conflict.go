@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"strings"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -87,6 +88,7 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 	f.runLocked(func() {
 		n.failure = errConflict
 		n.volume.bases.recordConflict(conflictPath, getSender(ctx))
+		n.volume.bases.recordFailure(conflictPath, getSender(ctx), stored, syscall.ESTALE)
 	})
 	f.reportConflict(n.volume, conflictPath, copyName)
 	return nil

@@ -138,10 +138,10 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 	} else if h.isClosed {
 		n.volume.lateSaves[h] = e.modTime.Add(mappingReleaseTimeout)
 	}
-	if h.changedEdit != e {
-		h.changedEdit = e
-		n.volume.bases.recordChange(n.getPath(), h.opener, n.entry.stamp, h.opened)
+	if h.changedEdit != e && !n.isUnlinked {
+		n.volume.bases.recordChange(n.getPath(), h.opener, n.entry.stamp, h.opened, !change.isAppend)
 	}
+	h.changedEdit = e
 	if !change.isAppend {
 		e.isAppend, e.isOutdated = false, e.isOutdated || !h.hasSeenVersion(isCoordinated)
 		if change.writer != nil {

@@ -72,6 +72,9 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		if err := n.volume.checkWriteGrant(ctx); err != nil {
 			return err
 		}
+		if err := f.refreshQuota(ctx, n.volume); err != nil {
+			return err
+		}
 	}
 	var h *fileHandle
 	refused := f.takeReopening(header.Pid)
@@ -142,6 +145,9 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		if err := f.checkNewName(ctx, parent, name); err != nil {
 			return err
 		}
+		if err := f.refreshQuota(ctx, parent.volume); err != nil {
+			return err
+		}
 		var lookupVersion uint64
 		f.runLocked(func() { lookupVersion = parent.lookupVersion })
 		if err := f.confirmDirectory(ctx, parent, lookupVersion); err != nil {
@@ -164,7 +170,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		parent.recordNameChange()
 		n := f.addNode(parent.volume, parent, name, created)
 		n.creation = &creation{startedAt, max(created.version, parent.lookupVersion)}
-		n.volume.bases.recordChange(n.getPath(), opener, created.stamp, n.creation)
+		n.volume.bases.recordChange(n.getPath(), opener, created.stamp, n.creation, false)
 		if in.Flags&syscall.O_EXCL != 0 {
 			n.volume.bases.recordSave(n.getPath(), opener, created.stamp, &created)
 		} else if !created.isStored() {

@@ -79,6 +79,25 @@ func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
 	return f.saveFile(ctx, r.source, nil, writer)
 }
 
+// checkSource refuses to publish a temporary file whose last save has failed. The caller holds the lock of the source.
+func (f *fileSystem) checkSource(r *rename) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	bases, path := &r.source.volume.bases, r.source.getPath()
+	switch failure := bases.findFailure(path, r.sender.userID, &r.source.entry); {
+	case failure == 0 || r.source.edit != nil:
+		return nil
+	case failure == syscall.ESTALE:
+		bases.recordRefusedSource(path, r.sender)
+		return errConflict
+	case r.target == nil && r.source.entry.size > 0:
+		// The stored content may be a whole file, such as a log that is rotated, and it replaces nothing.
+		return nil
+	default:
+		return failure
+	}
+}
+
 // checkTarget refuses to replace a file that was saved after the sender's session began to write the source,
 // as the close of a save in place would.
 // Otherwise it sets r.replaced. It first uses the kernel's lookup, and reads the name if it is called again.
@@ -138,6 +157,9 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 	var isConflictCopy bool
 	if f.runLocked(func() { isConflictCopy = r.source.name != oldName }); isConflictCopy {
 		return errOutdatedNode
+	}
+	if err := f.checkSource(r); err != nil {
+		return err
 	}
 	for {
 		if err := f.checkTarget(ctx, r); err != nil {

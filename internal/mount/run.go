@@ -53,19 +53,23 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 		defer close(isUnmounted)
 		f.server.Serve()
 	}()
+	watch := f.watchUnmount()
+	defer watch.events.Close()
 	config.Monitor.SetSource(f)
 	config.OnMounted()
 	config.Logger.Info("mounted", "directory", config.Directory, "cache_directory", config.CacheDirectory)
 	select {
 	case <-isUnmounted:
+		f.forgetHandles(watch)
 	case <-ctx.Done():
 		err = detachMount(config.Directory)
 		select {
 		case <-isUnmounted:
+			f.forgetHandles(watch)
 		case <-time.After(closeTimeout):
 		}
 	}
-	err = errors.Join(err, f.finishEdits(cancel))
+	err = errors.Join(err, f.finishEdits(ctx, cancel))
 	cancel()
 	f.releaseAllLocks()
 	f.runLocked(func() {

@@ -111,7 +111,11 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 	if err = e.writeFailure; isFenced {
 		err = engine.ErrLockLost
 	} else if err == nil {
-		err = f.commitEdit(withEdit(f.lifetime, e), n)
+		ctx := withEdit(f.lifetime, e)
+		// The members abort the uploads of a mount that was suspended or cut off for longer than their staging timeout.
+		if err = f.commitEdit(ctx, n); errors.Is(err, engine.ErrContentExpired) && e.draft.RepeatUploads() {
+			err = f.commitEdit(ctx, n)
+		}
 	}
 	if errors.Is(err, engine.ErrLockLost) {
 		f.runLocked(func() { e.isFenced = true })
@@ -121,6 +125,7 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 		return err
 	}
 	e.hasFailed = true
+	f.runLocked(func() { n.volume.bases.recordFailure(n.getPath(), e.saver, n.entry.stamp, findErrorNumber(err)) })
 	f.keepUnsavedContent(n, err)
 	f.dropUncertainAppends(n, err)
 	return err

@@ -8,13 +8,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/engine/content"
 )
 
 const (
 	unsavedDirectoryName = "unsaved"
+	// finalSaveConcurrency is the number of files that a stopping mount saves at a time.
+	finalSaveConcurrency = 32
 	maxLoggedRanges      = 16
 )
 
@@ -61,31 +66,42 @@ func (f *fileSystem) removeUnsavedContent(e *edit) {
 	}
 }
 
-// finishEdits runs when the mount stops. It publishes no open file, because that may be incomplete.
-// Saves in progress get closeTimeout, after which cancelSaves ends them.
-func (f *fileSystem) finishEdits(cancelSaves context.CancelFunc) error {
-	defer time.AfterFunc(closeTimeout, cancelSaves).Stop()
-	var edited []*node
-	f.runLocked(func() {
-		for _, n := range f.nodes {
-			if n.edit != nil && !n.isUnlinked {
-				edited = append(edited, n)
-			}
-		}
-	})
-	unsavedCount := 0
-	for _, n := range edited {
-		f.finishEdit(n)
-		// The lock is kept, so that no later write is accepted.
-		if n.acquireLock(context.Background()) == nil && n.edit != nil {
-			unsavedCount++
-			if !n.edit.hasFailed {
-				f.keepUnsavedContent(n, errStopped)
-			}
+func (f *fileSystem) listEditedNodes() (edited []*node) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, n := range f.nodes {
+		if n.edit != nil && !n.isUnlinked {
+			edited = append(edited, n)
 		}
 	}
-	if unsavedCount > 0 {
-		return fmt.Errorf("open files with unsaved changes: %d; the log names their content in %s", unsavedCount, f.config.CacheDirectory)
+	return edited
+}
+
+// finishEdits runs when the mount stops. It publishes no open file, because that may be incomplete.
+// Once ctx has ended, saves get closeTimeout, after which cancelSaves ends them.
+func (f *fileSystem) finishEdits(ctx context.Context, cancelSaves context.CancelFunc) error {
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(closeTimeout, cancelSaves) })()
+	var saves errgroup.Group
+	saves.SetLimit(finalSaveConcurrency)
+	earlierFailureCount := f.metrics.failedSaveCount.Load()
+	var openCount atomic.Int64
+	for _, n := range f.listEditedNodes() {
+		saves.Go(func() error {
+			f.finishEdit(n)
+			// The lock is kept, so that no later write is accepted.
+			if n.acquireLock(context.Background()) == nil && n.edit != nil {
+				if n.edit.hasFailed {
+					openCount.Add(1)
+				} else {
+					f.keepUnsavedContent(n, errStopped)
+				}
+			}
+			return nil
+		})
+	}
+	_ = saves.Wait() // No function returns an error.
+	if unsavedCount := openCount.Load() + int64(f.metrics.failedSaveCount.Load()-earlierFailureCount); unsavedCount > 0 {
+		return fmt.Errorf("files with unsaved changes: %d; the log names their content in %s", unsavedCount, f.config.CacheDirectory)
 	}
 	return nil
 }

@@ -40,6 +40,7 @@ type volume struct {
 	pathLock *semaphore.Weighted
 	// fileSystem.mutex guards the fields below.
 	bases baseTable
+	quota quotaEstimate
 	locks map[lockKey]*ownedLock
 	// grantCount is the number of lock requests that the members have granted.
 	grantCount uint64
@@ -73,14 +74,18 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 		return f.openSnapshot(ctx, v, f.config.Snapshot)
 	}
 	f.lockRecords.addFormerLocks(v)
+	var isWritable bool
 	f.runLocked(func() {
 		if known := f.volumes[allocation.ID]; known != nil {
 			v = known
-		} else if !f.config.IsReadOnly {
+		} else if isWritable = !f.config.IsReadOnly; isWritable {
 			v.bases.loadLog(&f.config, allocation.ID)
 		}
 		f.volumes[allocation.ID] = v
 	})
+	if isWritable {
+		f.loadQuota(ctx, v)
+	}
 	_ = v.checkWriteGrant(ctx) // It records a success, so that no save waits for a controller.
 	return v, nil
 }
@@ -146,6 +151,8 @@ func (f *fileSystem) commitOperation(
 			f.runLocked(func() { apply(&result) })
 		case errors.Is(err, engine.ErrReadOnly):
 			v.mayBeReadOnly.Store(true)
+		case errors.Is(err, engine.ErrQuotaExceeded):
+			f.runLocked(func() { v.quota.hasRefusal = true })
 		case result.Status == history.StatusInvalidPath:
 			err = syscall.ENAMETOOLONG
 		case errors.Is(err, engine.ErrConditionFailed):

@@ -5,6 +5,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -19,7 +20,7 @@ const maxSharedBytes = 1 << 31
 
 func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
-		var change modification
+		h, change := f.getHandle(in.Fh), modification{}
 		// The pages of a mapping are written in any order, and by no process.
 		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 			change.writer, change.isAppend = new(f.threads.findProcess(&in.InHeader)), in.Flags&syscall.O_APPEND != 0
@@ -32,7 +33,10 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			if e.writeFailure != nil {
 				return e.writeFailure
 			}
-			err := e.draft.WaitForSpace(ctx)
+			err := f.checkQuota(ctx, h, offset+int64(len(data)))
+			if err == nil {
+				err = e.draft.WaitForSpace(ctx)
+			}
 			if err == nil {
 				err = e.draft.WriteAt(data, offset)
 			}
@@ -41,13 +45,32 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			}
 			return err
 		}
-		return f.modifyFile(ctx, n, f.getHandle(in.Fh), change)
+		if err := f.modifyFile(ctx, n, h, change); err != nil || !h.hasDirectWrites || change.writer == nil {
+			return err
+		}
+		return f.finishDirectWrite(ctx, h, in)
 	})
 	if status != fuse.OK {
 		return 0, status
 	}
 	f.metrics.writtenBytes.Add(uint64(len(data)))
 	return uint32(len(data)), status
+}
+
+// finishDirectWrite does what the kernel does after a cached write.
+func (f *fileSystem) finishDirectWrite(ctx context.Context, h *fileHandle, in *fuse.WriteIn) error {
+	// Before Linux 6.19, the kernel drops the pages only before the write, so a concurrent read could restore their old content.
+	var hasReader bool
+	if f.runLocked(func() {
+		hasReader = slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.isReadable })
+	}); hasReader {
+		f.server.InodeNotify(h.node.id, int64(in.Offset), int64(in.Size))
+	}
+	// RWF_DSYNC and RWF_SYNC set this flag for one write.
+	if in.Flags&syscall.O_DSYNC != 0 {
+		return f.saveFile(ctx, h.node, h, nil)
+	}
+	return nil
 }
 
 // truncateFile saves at once for truncate(2), because no close follows.

@@ -101,15 +101,19 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Two directories had one inode number](mount-directories-share-inode.md)
 - [A directory's time hid new files from Git and Python](mount-directory-time.md)
 - [A mount's directory was whatever had its path](mount-directory-was-a-path.md)
+- [A failed or late save dropped written bytes](mount-draft-loses-writes.md)
 - [A mount of all allocations forgot its bases](mount-evicted-allocation.md)
+- [A rename published a file whose save had failed](mount-failed-save-is-forgotten.md)
 - [A mount guessed the base of a save](mount-guessed-bases.md)
 - [A mount reported an intact file as pruned](mount-intact-file-reported-as-pruned.md)
 - [The kernel repeated a conflicting call, which then succeeded](mount-kernel-repeats-conflict.md)
 - [A mount's listings omitted names](mount-listings-omit-names.md)
 - [One unavailable small file blocked its directory on a mount](mount-lookup-waits-for-content.md)
 - [An open trusted what the kernel had cached](mount-open-trusts-kernel-cache.md)
+- [Programs succeeded on an exhausted quota](mount-quota-fails-late.md)
 - [A rename of a file to its own name deadlocked](mount-rename-to-own-name.md)
 - [A mount opened the files of a deleted snapshot](mount-reused-snapshot-name.md)
+- [An unmount discarded closed files](mount-unmount-drops-releases.md)
 - [Two users of one mount shared an edit](mount-users-share-edit.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)

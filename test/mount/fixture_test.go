@@ -42,11 +42,11 @@ func requirePrograms(t *testing.T, names ...string) {
 	}
 }
 
-func startCluster(t *testing.T) *clustertest.Cluster {
+func startCluster(t *testing.T, environment ...string) *clustertest.Cluster {
 	t.Parallel()
 	requirePrograms(t, "fusermount3")
 	skipUnless(t, os.NewSyscallError("access /dev/fuse", unix.Access("/dev/fuse", unix.R_OK|unix.W_OK)))
-	return clustertest.Start(t, clustertest.Options{Controllers: 1})
+	return clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: environment})
 }
 
 // mount is a running `ostraka mount`.

@@ -28,6 +28,7 @@ func TestPrivilegedSetups(t *testing.T) {
 	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
 		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba, "EvictedAllocation": testEvictedAllocation,
 		"EditOfOneUser": testEditOfOneUser, "SaveByAnotherUser": testSaveByAnotherUser,
+		"AbortedConnection": testAbortedConnection, "UnmountBeforeRelease": testUnmountBeforeRelease,
 	})
 }
 

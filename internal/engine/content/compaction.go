@@ -2,6 +2,7 @@ package content
 
 import (
 	"context"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -83,7 +84,9 @@ func (d *Draft) rewriteRange(ctx context.Context, start, end int64) error {
 		if err := d.WaitForSpace(ctx); err != nil {
 			return err
 		}
-		if err := d.appendToSegments(data, start); err != nil {
+		copied := d.listPieces(start, start+int64(len(data)))
+		hasWrites := slices.ContainsFunc(copied, func(p piece) bool { return p.segment != nil && p.segment.hasWrites })
+		if err := d.appendToSegments(data, start, hasWrites); err != nil {
 			return err
 		}
 	}

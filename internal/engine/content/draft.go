@@ -23,10 +23,11 @@ type Draft struct {
 
 	// open takes the writes, and may be nil.
 	open *segment
-	// The first stagedCount of sealed are staged.
-	sealed      []*segment
-	stagedCount int
-	sealedBytes int64
+	// The first stagedCount of sealed are staged, and the first releasedCount have no spool.
+	sealed                     []*segment
+	stagedCount, releasedCount int
+	// writtenBytes counts what WriteAt has added to segments, and retainedSize is that of the sealed ones with hasWrites.
+	sealedBytes, writtenBytes, retainedSize int64
 }
 
 // piece maps [start, end) of the file to the bytes at sourceOffset of either segment or version.
@@ -154,10 +155,11 @@ func (d *Draft) WriteAt(data []byte, offset int64) error {
 			return d.open.spool.writeAt(data, rewritten.sourceOffset)
 		}
 	}
-	return d.appendToSegments(data, offset)
+	d.writtenBytes += int64(len(data))
+	return d.appendToSegments(data, offset, true)
 }
 
-func (d *Draft) appendToSegments(data []byte, offset int64) error {
+func (d *Draft) appendToSegments(data []byte, offset int64, hasWrites bool) error {
 	for len(data) > 0 {
 		if d.open == nil {
 			d.open = &segment{spool: &spool{space: d.space}}
@@ -167,6 +169,7 @@ func (d *Draft) appendToSegments(data []byte, offset int64) error {
 		if err := d.open.spool.writeAt(data[:length], d.open.size); err != nil {
 			return err
 		}
+		d.open.hasWrites = d.open.hasWrites || hasWrites
 		d.setPiece(piece{start: offset, end: offset + length, segment: d.open, sourceOffset: d.open.size})
 		if d.open.size += length; d.open.size == capacity {
 			d.sealSegment()

@@ -3,6 +3,7 @@ package content
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
@@ -15,6 +16,8 @@ const (
 	maxPendingUploads = 2
 	// RetainedBytes is the amount of written data up to which a draft keeps its uploaded segments, so that Export is complete.
 	RetainedBytes = 64 << 20
+	// maxRetainedSize bounds those segments, in which Prepare may mix the written data with that of stored versions.
+	maxRetainedSize = 4 * RetainedBytes
 )
 
 // Stager stores content on the members before a save names it.
@@ -28,6 +31,8 @@ type Stager interface {
 // segment is a log of written bytes, in the order of their arrival. Once it is full, it is sealed and staged as it is.
 type segment struct {
 	size int64
+	// hasWrites means that some bytes come from WriteAt. No stored version has those.
+	hasWrites bool
 	// spool is nil once only the members have the bytes.
 	spool *spool
 	// upload is nil unless an upload has begun whose result the draft has not taken.
@@ -78,7 +83,9 @@ func (s *segment) releaseSpool() {
 
 // sealSegment starts the upload of the open segment.
 func (d *Draft) sealSegment() {
-	d.startUpload(d.open)
+	if d.startUpload(d.open); d.open.hasWrites {
+		d.retainedSize += d.open.size
+	}
 	d.sealed, d.sealedBytes, d.open = append(d.sealed, d.open), d.sealedBytes+d.open.size, nil
 }
 
@@ -100,8 +107,17 @@ func (d *Draft) waitForUploads(ctx context.Context, maxPendingCount int) error {
 			return err
 		}
 	}
-	for i := d.stagedCount - 1; d.sealedBytes > RetainedBytes && i >= 0 && d.sealed[i].spool != nil; i-- {
-		d.sealed[i].releaseSpool()
+	if d.sealedBytes <= RetainedBytes {
+		return nil
+	}
+	retainsWrites := d.writtenBytes <= RetainedBytes && d.retainedSize <= maxRetainedSize
+	for _, s := range d.sealed[d.releasedCount:d.stagedCount] {
+		if !s.hasWrites || !retainsWrites {
+			s.releaseSpool()
+		}
+	}
+	if !retainsWrites {
+		d.releasedCount = d.stagedCount
 	}
 	return nil
 }
@@ -131,6 +147,21 @@ func (d *Draft) waitForUpload(ctx context.Context, s *segment) (err error) {
 		}
 	}
 	return err
+}
+
+// RepeatUploads follows a commit that has failed with engine.ErrContentExpired, so that the next Prepare stages the content again.
+// It returns false if the draft no longer has all of it.
+func (d *Draft) RepeatUploads() bool {
+	staged := d.sealed[:d.stagedCount]
+	if len(staged) == 0 || slices.ContainsFunc(staged, func(s *segment) bool { return s.spool == nil }) {
+		return false
+	}
+	for _, s := range staged {
+		d.stager.AbortContent(s.body)
+		s.body, s.staged = nil, nil
+	}
+	d.stagedCount = 0
+	return true
 }
 
 // Discard frees the draft's memory, and the staged content that no save has named. The draft is then unusable.

@@ -1,0 +1,73 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// quotaEstimate lets a write fail that its save would, because many programs ignore the error of close. fileSystem.mutex guards it.
+type quotaEstimate struct {
+	// quotaBytes is 0 unless the allocation had a quota at readAt. usedBytes includes this mount's saves since.
+	quotaBytes, usedBytes int64
+	readAt                time.Time
+	// hasRefusal means that a quota has refused a save since.
+	hasRefusal bool
+}
+
+func (q *quotaEstimate) isExceededBy(addedBytes int64) bool {
+	return q.quotaBytes != 0 && addedBytes > 0 && q.usedBytes+addedBytes > q.quotaBytes
+}
+
+// readState also updates the estimate of v.
+func (f *fileSystem) readState(ctx context.Context, v *volume) (*history.State, error) {
+	startedAt := time.Now()
+	state, err := v.ReadState(ctx)
+	if err == nil {
+		f.runLocked(func() { v.quota = quotaEstimate{state.Settings.QuotaBytes, state.GetUsedBytes(), startedAt, false} })
+	}
+	return state, err
+}
+
+// loadQuota is the first reading for v. It waits only briefly, because a mount starts without a quorum too.
+func (f *fileSystem) loadQuota(ctx context.Context, v *volume) {
+	ctx, cancel := context.WithTimeout(ctx, cacheTimeout)
+	defer cancel()
+	_, _ = f.readState(ctx, v) // The first refused save causes another.
+}
+
+// refreshQuota precedes an open for writing. An allocation that is not known to have a quota costs no further read.
+func (f *fileSystem) refreshQuota(ctx context.Context, v *volume) (err error) {
+	var isNeeded bool
+	if f.runLocked(func() {
+		isNeeded = v.quota.hasRefusal || v.quota.quotaBytes != 0 && time.Since(v.quota.readAt) > cacheTimeout
+	}); isNeeded {
+		_, err = f.readState(ctx, v)
+	}
+	return err
+}
+
+// checkQuota precedes a write through h that ends at the offset end. Only a current reading refuses one.
+// The holder of a lock gets the error at its save instead, because a database must still be able to roll back.
+func (f *fileSystem) checkQuota(ctx context.Context, h *fileHandle, end int64) error {
+	n := h.node
+	isExceeded := func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return !n.isUnlinked && n.volume.quota.isExceededBy(end-n.entry.size) && len(h.listLockedFileIDs()) == 0
+	}
+	if !isExceeded() {
+		return nil
+	}
+	state, err := f.readState(ctx, n.volume)
+	if err != nil || !isExceeded() {
+		return err
+	}
+	return fmt.Errorf("%w: the file would have %d bytes, and %d of %d are used",
+		engine.ErrQuotaExceeded, end, state.GetUsedBytes(), state.Settings.QuotaBytes)
+}
