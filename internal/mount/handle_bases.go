@@ -5,6 +5,7 @@ package mount
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // handleBase says which version of its node a handle may replace. fileSystem.mutex guards it.
@@ -67,6 +68,18 @@ func (n *node) recordPageRead(reader *fileHandle) {
 	for _, h := range n.handles {
 		if h.isUnread && (h.opener == reader.opener || !h.isWritable || h.hasReadLock()) {
 			h.recordRead()
+		}
+	}
+}
+
+// recordBackupCreation follows the creation of name in the directory n. Vim opens its file, creates NAME~, copies the file to that,
+// and overwrites it. That read must not advance its base. The caller holds the mutex.
+func (n *node) recordBackupCreation(name string, creator process) {
+	if name, isBackup := strings.CutSuffix(name, "~"); isBackup && n.children[name] != nil {
+		for _, h := range n.children[name].handles {
+			if h.isUnread && h.opener == creator {
+				h.base, h.isUnread = stamp{}, false
+			}
 		}
 	}
 }

@@ -169,6 +169,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		defer f.mutex.Unlock()
 		parent.recordNameChange()
 		n := f.addNode(parent.volume, parent, name, created)
+		parent.recordBackupCreation(name, opener)
 		n.creation = &creation{startedAt, max(created.version, parent.lookupVersion)}
 		n.volume.bases.recordChange(n.getPath(), opener, created.stamp, n.creation, false)
 		if in.Flags&syscall.O_EXCL != 0 {

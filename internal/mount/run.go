@@ -54,7 +54,7 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 		f.server.Serve()
 	}()
 	watch := f.watchUnmount()
-	defer watch.events.Close()
+	defer func() { _ = watch.events.Close() }() // Nothing was written, and it may be nil.
 	config.Monitor.SetSource(f)
 	config.OnMounted()
 	config.Logger.Info("mounted", "directory", config.Directory, "cache_directory", config.CacheDirectory)

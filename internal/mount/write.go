@@ -128,6 +128,7 @@ func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFil
 		var canShare bool
 		f.runLocked(func() {
 			shared.version, shared.sourceStamp = source.entry.content, source.entry.stamp
+			source.recordPageRead(f.fileHandles[in.FhIn])
 			isEmpty := target.getSize() == 0 || (target.edit != nil && target.edit.shared.sourceStamp == shared.sourceStamp)
 			canShare = isEmpty && source.volume == target.volume && source.edit == nil && source.entry.size > erasure.InlineLimit
 		})

@@ -11,6 +11,7 @@ Found by independent tests of the mount, by models.
 | `mount_bases_end_while_editor_runs` | The same | Another process's `rm`, the rename of a directory and a restart each ended the base |
 | No script | The same | An evicted base permitted any save. With `hidepid`, all processes were one |
 | No script | The same, for a save by rename without a read | Only the creator of the temporary file was checked, so neither `mv` nor a program that reused a leftover file was. Any read by the user, as by a viewer, ended the check |
+| Vim, tried after the fix | The same | Its own check used a `stat` that was up to 1 s old, and it then read the new version, to copy it to `NAME~` |
 | `mount_git_commit_gets_previous_message`, `mount_viewer_read_refuses_later_render` | A false conflict | A process without a base inherited the oldest read of the whole mount, for good |
 | `mount_backup_rotation_refuses_sequential_save` | The same | A rename gave a base for the backup's name |
 | `record_read_of_empty_file_gives_false_conflict`, `mount_sqlite_small_database_false_conflict` | The same | Only a read that reached the mount through the writing handle counted |
@@ -25,6 +26,7 @@ The table had one entry for each path, with flags that described the whole mount
   For Git and its hooks, that is the `git` process, which ends. For `echo >f; cp f /tmp`, it is the shell.
 - **Saves** advance only the bases that had the replaced version.
 - **Backups.** A rename gives a base at the target, which an editor needs for a renamed document. It ends when that process saves the source path again.
+  A handle that is still unread when its process creates `NAME~` advances nothing. Any longer name would not do: programs also filter a file into `NAME.tmp`.
 - **Lost evidence.** Each change is appended to a log in the cache directory, without a sync. A base is discarded once no process can use it.
   Beyond the limit, the table keeps the lowest version that the evicted process has read, and refuses it any file that has changed since.
 - **Hidden processes** are identified through a pidfd.

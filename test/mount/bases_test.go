@@ -23,7 +23,8 @@ var baseTests = map[string]func(*testing.T, *fixture){
 	"ReadOfOwnOutput": testReadOfOwnOutput, "CopyOutAndBack": testCopyOutAndBack, "ReadInAnotherSession": testReadInAnotherSession,
 	"ReadOfEmptyFile": testReadOfEmptyFile, "ReadThroughSecondHandle": testReadThroughSecondHandle,
 	"ReadBesideAnotherProcess": testReadBesideAnotherProcess,
-	"ModeOfRenameTarget":       testModeOfRenameTarget, "OverlappingRenames": testOverlappingRenames,
+	"CopyToBackup":             testCopyToBackup, "SharedCopyIsARead": testSharedCopyIsARead,
+	"ModeOfRenameTarget": testModeOfRenameTarget, "OverlappingRenames": testOverlappingRenames,
 }
 
 // testRepeatedTruncate and testRepeatedRename need the mount to refuse the kernel's repetition of a call after ESTALE.
@@ -208,6 +209,22 @@ func testReadBesideAnotherProcess(t *testing.T, f *fixture) {
 	require.Equal(t, "theirs", readStart(writer))
 	require.NoError(t, replaceContent(writer, "merged"))
 	f.RequireFile("file", []byte("merged"))
+}
+
+// testCopyToBackup makes the calls with which Vim begins a save.
+func testCopyToBackup(_ *testing.T, f *fixture) {
+	f.loadFile("d/cut.edl")
+	f.PutFile("d/cut.edl", []byte("theirs"))
+	require.NoError(f.T, copyFile(f.first.getPath("d/cut.edl"), f.first.getPath("d/cut.edl~")))
+	f.RequireFile("d/cut.edl~", []byte("theirs"))
+	f.requireRefusedSaves("d/cut.edl")
+}
+
+func testSharedCopyIsARead(t *testing.T, f *fixture) {
+	f.loadFile("file")
+	f.PutFile("file", []byte(makeText("theirs", 1<<20)))
+	require.NoError(t, copyFile(f.first.getPath("file"), f.first.getPath("temporary")))
+	require.NoError(t, os.Rename(f.first.getPath("temporary"), f.first.getPath("file")))
 }
 
 func testModeOfRenameTarget(t *testing.T, f *fixture) {
