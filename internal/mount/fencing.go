@@ -100,6 +100,16 @@ func (f *fileSystem) bindHandle(h *fileHandle, user process) {
 	h.locks, h.boundProcess, h.boundGrantCount = append(h.locks, locks...), user, grantCount
 }
 
+// bindCreation follows the open with which h has created its file. Its edit may be saved without any change.
+func (f *fileSystem) bindCreation(h *fileHandle) {
+	f.bindHandle(h, h.opener)
+	f.runLocked(func() {
+		if e := h.node.edit; e != nil {
+			e.bindEdit(h, new(modification))
+		}
+	})
+}
+
 // getWriter returns the process that makes the change through h. The pages of a mapping count as the opener's.
 func (c *modification) getWriter(h *fileHandle) process { return *cmp.Or(c.writer, &h.opener) }
 

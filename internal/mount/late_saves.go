@@ -16,6 +16,9 @@ const (
 	// closeReleaseTimeout is short, because no release follows the close in a shell's redirection.
 	closeReleaseTimeout   = 5 * time.Millisecond
 	mappingReleaseTimeout = time.Second
+	// lockedReleaseTimeout is the further wait of an unlock for a file that was only created or truncated under its lock.
+	// The release may be queued behind read-ahead, and the next holder would see the old file.
+	lockedReleaseTimeout = time.Second
 )
 
 // recordClose notes a close of h that has left its edit to the release, for which the kernel does not wait.
@@ -29,8 +32,20 @@ func (f *fileSystem) recordClose(h *fileHandle) {
 
 // waitForLateSaves precedes the end of a lock or a lock file, whose next holder must see what was closed before.
 func (f *fileSystem) waitForLateSaves(ctx context.Context, unlocked *node) error {
+	return f.waitForLateSavesOfLock(ctx, unlocked, nil)
+}
+
+// waitForLateSavesOfLock takes nil if no lock ends.
+func (f *fileSystem) waitForLateSavesOfLock(ctx context.Context, unlocked *node, l *ownedLock) error {
 	var closed map[*fileHandle]time.Time
-	f.runLocked(func() { closed = maps.Clone(unlocked.volume.lateSaves) })
+	f.runLocked(func() {
+		closed = maps.Clone(unlocked.volume.lateSaves)
+		for h, deadline := range closed {
+			if e := h.node.edit; e != nil && e.size == 0 && e.fencingLocks[l] && l.wasExclusive {
+				closed[h] = deadline.Add(lockedReleaseTimeout)
+			}
+		}
+	})
 	for h, deadline := range closed {
 		if h.node == unlocked {
 			continue

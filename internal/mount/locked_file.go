@@ -97,11 +97,49 @@ func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
 
 // refreshLockedFile follows the acquisition of l through h. It refreshes each node through which the holder can read the file.
 func (f *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, l *ownedLock) error {
+	return f.refreshLockedNodes(ctx, h, l, nil)
+}
+
+// shareSave follows a close or an fsync of h. It shows the saved content to the other nodes that a lock of its writer covers.
+func (f *fileSystem) shareSave(ctx context.Context, h *fileHandle) {
+	lockHandles := map[*ownedLock]*fileHandle{}
+	f.runLocked(func() {
+		for _, l := range h.locks {
+			if _, isHeld := l.GetCondition(); isHeld && h.hasWritten && l.key.fileID == h.node.entry.fileID && l.handle != nil {
+				lockHandles[l] = l.handle
+			}
+		}
+	})
+	for l, locking := range lockHandles {
+		// The save has succeeded, so only the reads of the other nodes fail.
+		if f.refreshLockedNodes(ctx, locking, l, h.node) != nil {
+			f.runLocked(func() { f.markUnrefreshed(locking, l, h.node.entry.stamp) })
+		}
+	}
+}
+
+// markUnrefreshed fails the holder's reads of each node of l that lacks current, until its next lock. The caller holds the mutex.
+func (f *fileSystem) markUnrefreshed(locking *fileHandle, l *ownedLock, current stamp) {
+	for _, n := range f.listLockedNodes(locking.node, l) {
+		if n.entry.stamp == current {
+			continue
+		}
+		for _, h := range n.handles {
+			h.isUnrefreshed = h.isUnrefreshed || h == locking || l.holder.isCaller(h.opener)
+		}
+		go f.invalidatePages(n)
+	}
+}
+
+// refreshLockedNodes is refreshLockedFile if saved is nil. Otherwise it refreshes only the unedited nodes that lack the save of that node.
+func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *ownedLock, saved *node) error {
 	var holder *lockHolder
 	var nodes []*node
 	paths, previousStamps := map[*node]string{}, map[*node]stamp{}
 	f.runLocked(func() {
-		holder, nodes = l.holder, f.listLockedNodes(h.node, l)
+		holder, nodes = l.holder, slices.DeleteFunc(f.listLockedNodes(h.node, l), func(n *node) bool {
+			return saved != nil && (n.edit != nil || n.entry.stamp == saved.entry.stamp || saved.edit != nil)
+		})
 		for _, n := range nodes {
 			paths[n], previousStamps[n] = n.getPath(), n.entry.stamp
 		}

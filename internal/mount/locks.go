@@ -258,7 +258,7 @@ func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history
 // saveLockedFiles precedes the end or the downgrade of l, whose next holder must see what this one has written.
 // It saves the other files first, because a journal must not be older than its database. It calls onFailure for each failed save.
 func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock, onFailure func(*node)) error {
-	err := f.waitForLateSaves(ctx, n)
+	err := f.waitForLateSavesOfLock(ctx, n, l)
 	var others, locked []*node
 	f.runLocked(func() {
 		for _, h := range f.fileHandles {

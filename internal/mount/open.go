@@ -165,6 +165,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 			}
 		}
 		created.content = content.NewVersion(parent.volume.MakeSource(engine.ReadFile{Version: unprunedVersion}), nil)
+		defer func() { f.bindCreation(f.getHandle(out.Fh)) }()
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		parent.recordNameChange()

@@ -20,6 +20,7 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 		if h := f.getHandle(in.Fh); h.isWritable {
 			saveErr = f.saveFile(ctx, n, h, new(f.threads.findProcess(&in.InHeader)))
 			f.recordClose(h)
+			f.shareSave(ctx, h)
 		}
 		isOwned := func(l *ownedLock) bool { return l.key.isByteRange && l.key.owner == in.LockOwner }
 		return cmp.Or(saveErr, f.releaseLocks(ctx, n, wholeFile, isOwned))
@@ -28,7 +29,9 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 
 func (f *fileSystem) Fsync(interrupted <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
-		return f.saveFile(ctx, n, f.getHandle(in.Fh), nil)
+		h := f.getHandle(in.Fh)
+		defer f.shareSave(ctx, h)
+		return f.saveFile(ctx, n, h, nil)
 	})
 }
 

@@ -131,6 +131,10 @@ func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFil
 			source.recordPageRead(f.fileHandles[in.FhIn])
 			isEmpty := target.getSize() == 0 || (target.edit != nil && target.edit.shared.sourceStamp == shared.sourceStamp)
 			canShare = isEmpty && source.volume == target.volume && source.edit == nil && source.entry.size > erasure.InlineLimit
+			// The kernel's own copy then gets the error of a read.
+			if reader := f.fileHandles[in.FhIn]; reader.isUnrefreshed || reader.isFenced {
+				canShare = false
+			}
 		})
 		if !canShare {
 			return syscall.ENOTSUP

@@ -91,6 +91,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Commands on links, and on names that changed their type](links-and-type-changes.md)
 - [`get` replaced another local file than the named one](local-target-of-get.md)
 - [A lock covered one kernel node, and not what its holder read and wrote](lock-covers-one-node.md)
+- [F_GETLK judged an expiry by the local clock](lock-test-uses-local-clock.md)
 - [A long copy or completion outlasted the client's read timeout](long-copy-timeout.md)
 - [One allocation's work blocked a connection for all others](long-work-under-the-lock.md)
 - [`--lost-file-timeout` destroyed versions early](lost-file-timeout.md)

@@ -246,3 +246,54 @@ func testLockExpiresListedAttributes(t *testing.T, f *fixture) {
 		require.NoError(t, lockFile(lock, unix.LOCK_UN))
 	}
 }
+
+// testSaveReachesLockedNodes saves through a later descriptor than that of the lock, and then reads through that one.
+func testSaveReachesLockedNodes(t *testing.T, f *fixture) {
+	f.second.writeFile("file", "old")
+	locked := f.first.openFile("file", os.O_RDONLY)
+	f.second.writeFile("file", "theirs")
+	later := f.first.openFile("file", os.O_RDWR)
+	require.NoError(t, lockFile(locked, unix.LOCK_EX))
+	for text, save := range []func() error{later.Sync, later.Close} {
+		require.Equal(t, readStart(later), readStart(locked))
+		writeTextAt(t, later, fmt.Sprint("saved ", text), 0)
+		require.NoError(t, save())
+		require.Equal(t, fmt.Sprint("saved ", text), readStart(locked))
+	}
+}
+
+// testUnlockWaitsForTruncation delays the release of a file by a second descriptor, as a full queue of the kernel does.
+func testUnlockWaitsForTruncation(t *testing.T, f *fixture) {
+	const releaseDelay, maxAwaitedDelay = 50 * time.Millisecond, 900 * time.Millisecond
+	f.PutFile("lock", nil)
+	f.PutFile("truncated", []byte("old"))
+	lock := f.first.openFile("lock", os.O_RDONLY)
+	for _, name := range []string{"truncated", "created"} {
+		require.NoError(t, lockFile(lock, unix.LOCK_EX))
+		// A child between its fork and its exec would delay the release further.
+		syscall.ForkLock.RLock()
+		file, openErr := os.OpenFile(f.first.getPath(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+		duplicate, duplicateErr := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+		closedAt, delays := time.Now(), make(chan time.Duration)
+		closeErr := file.Close()
+		time.AfterFunc(releaseDelay, func() {
+			_ = unix.Close(duplicate)
+			syscall.ForkLock.RUnlock()
+			delays <- time.Since(closedAt)
+		})
+		unlockErr := lockFile(lock, unix.LOCK_UN)
+		stored, _, err := f.Get(t.Context(), name)
+		delay := <-delays
+		require.NoError(t, cmp.Or(openErr, duplicateErr, closeErr, unlockErr))
+		require.True(t, (err == nil && len(stored) == 0) || delay > maxAwaitedDelay, "%s: content %q, error %v", name, stored, err)
+	}
+}
+
+func testCopyFromUnrefreshedFile(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte(makeText("old", 1<<20)))
+	source, target := f.first.openFile("file", os.O_RDONLY), f.first.openFile("copy", os.O_WRONLY|os.O_CREATE)
+	f.PutFile("file", []byte("new"))
+	require.NoError(t, lockFile(source, unix.LOCK_SH))
+	_, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, 1<<20, 0)
+	require.Error(t, err)
+}

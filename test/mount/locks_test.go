@@ -23,7 +23,8 @@ func TestLocks(t *testing.T) {
 		"LockCoversAllNodes": testLockCoversAllNodes, "ReusedOwner": testReusedOwner, "UnlockSavesJournal": testUnlockSavesJournal,
 		"LockBesideOutdatedEdit": testLockBesideOutdatedEdit, "LostLockFencesOrphans": testLostLockFencesOrphans,
 		"LostLockFencesEndedWriter": testLostLockFencesEndedWriter, "RestartKeepsFence": testRestartKeepsFence,
-		"LockExpiresListedAttributes": testLockExpiresListedAttributes,
+		"LockExpiresListedAttributes": testLockExpiresListedAttributes, "SaveReachesLockedNodes": testSaveReachesLockedNodes,
+		"UnlockWaitsForTruncation": testUnlockWaitsForTruncation, "CopyFromUnrefreshedFile": testCopyFromUnrefreshedFile,
 	})
 }
 
