@@ -180,6 +180,9 @@ func TestAutomaticPlacementExceedsTheCapacityOfOneGroup(t *testing.T) {
 		// At this capacity, a group can fill between two plans.
 		waitUntilTrue(t, "a group has space for "+path, func() bool {
 			_, err := s.film.PutBytes(t.Context(), path, s.files[path], client.PutOptions{})
+			if err != nil {
+				require.ErrorIs(t, err, client.ErrNoSpace)
+			}
 			return err == nil
 		})
 		if index == 2 {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,12 +62,14 @@ func TestSmallAllocationsLeaveTheNodesThatALargeOneFills(t *testing.T) {
 		_, err = allocations[0].Put(t.Context(), fmt.Sprint(index), newContentReader("large", 2<<20), client.PutOptions{})
 	}
 	require.ErrorIs(t, err, client.ErrNoSpace)
+	fullAt := time.Now()
 	waitUntilTrue(t, "the 19 small allocations accept saves", func() bool {
 		return !slices.ContainsFunc(allocations[1:], func(allocation *client.Allocation) bool {
 			_, err := allocation.Put(t.Context(), "scene", newContentReader("small", 1000), client.PutOptions{})
 			return err != nil
 		})
 	})
+	require.Less(t, time.Since(fullAt), 35*time.Second)
 }
 
 func TestUsageOfAllocationsAndDirectories(t *testing.T) {

@@ -26,6 +26,10 @@ var _ = registerMutants([]mutant{
 		{chainFile, "batch.CoveredVersion = t.certifiable", ""},
 	}},
 	{"extra-outlives-commit", extraFragmentsTest, []edit{{tailFile, "t.deleteKey(r.makeExtraKey(blob.ID))", "_ = blob"}}},
+	{"commit-deletes-later-extras", simulatorTest, []edit{
+		{tailFile, "r.tail = slices.Delete(r.tail, 0, count)", `r.tail = slices.Delete(r.tail, 0, count)
+			for _, later := range r.tail { for _, blob := range later.batch.InlineBlobs { t.deleteKey(r.makeExtraKey(blob.ID)) } }`},
+	}},
 	{"extra-outlives-state-transfer", extraFragmentsTest, []edit{
 		{"replication/replica/state_transfer.go", "erasure.IsExtraSlot(address.Slot)", "erasure.IsExtraSlot(0)"},
 	}},

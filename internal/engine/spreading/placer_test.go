@@ -180,6 +180,16 @@ func TestRangeIsSharedAndSealedAfterItsLastWrite(t *testing.T) {
 	})
 }
 
+func TestCloseSealsAnUnusedRangeAtOnce(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.uploadStripes(1).ForgetBlobs(c.placer.Stager)
+		c.requireCommitted(history.ChangeReserveRange)
+		c.placer.Close()
+		time.Sleep(time.Second)
+		c.requireCommitted(history.ChangeReserveRange, history.ChangeSealRange)
+	})
+}
+
 func TestBodyFallsBackToTheOwnersGroup(t *testing.T) {
 	for _, kind := range []wire.Kind{wire.KindInspect, wire.KindStage} {
 		for _, status := range []wire.Status{wire.StatusNoSpace, wire.StatusNotReady} {

@@ -31,12 +31,18 @@ func TestFullStoreReclaimsSparseDeletions(t *testing.T) {
 	options := newTestOptions(vfs.NewMem(), manualLimits)
 	options.Capacity, options.limits.minSegmentSize = 16<<20, 256<<10
 	store, count := openTestStore(t, options), 0
+	// earlyBytes are accepted while compaction already runs at full speed.
+	var earlyBytes int64
 	for ; store.GetSpaceLevel() < kv.SpaceReserved; count++ {
+		if store.GetSpaceLevel() == kv.SpaceAvailable && store.choosePolicy(store.main).pauseFactor == 0 {
+			earlyBytes += 8 << 10
+		}
 		if store.GetUsage().Available < options.Capacity/7 {
 			require.Zero(t, store.choosePolicy(store.main).pauseFactor, "compaction must run at full speed before saves are refused")
 		}
 		kvtest.WaitForSync(store, store.Write([]kv.Mutation{{Key: makeFragmentKey(count), Value: make([]byte, 8<<10)}}))
 	}
+	require.Greater(t, earlyBytes, store.main.getReserveSize()*2/5, "compaction must have a head start on the refusals")
 	usedBytes := store.GetUsage().Used
 	for index := 0; index < count; index += 16 {
 		store.Write([]kv.Mutation{{Key: makeFragmentKey(index)}})

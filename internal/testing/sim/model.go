@@ -209,10 +209,14 @@ func (m *allocationModel) checkNamedBlob(named history.Blob, batch *history.Seal
 // observeFragmentWrite checks that no member deletes an intact fragment that is, or will be, needed.
 func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	allocation, address := replica.ParseFragmentKey(mutation.Key)
-	if erasure.IsExtraSlot(address.Slot) {
-		return
-	}
 	p, model := d.process, s.getModel(allocation)
+	if erasure.IsExtraSlot(address.Slot) {
+		// An extra fragment is needed until the decision. After an earlier deletion, its batch must never be decided.
+		if mutation.Value != nil || model.isLive(address.Blob) {
+			return
+		}
+		address.Slot -= cluster.MemberCount
+	}
 	stripe, cached := model.getStripe(address.Blob, address.Stripe), p.GetGroup(allocation.Group)
 	if mutation.Value != nil {
 		membership, _ := host.GetMembership(cached, p.machine.id)
