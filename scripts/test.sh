@@ -34,9 +34,9 @@ if [[ $test_set == background ]]; then exec "${go_test[@]}" "$@" "${background_p
 if [[ " $* " == *" -race "* ]]; then
 	test_set=foreground
 	# The first four packages' tests use one goroutine. Other tests put the same kinds of load on instrumented
-	# servers as the external clients, the 30-node benchmark and the fault test's operator procedures do.
+	# servers as the external clients, the 30-node benchmark and the fault test's operator procedures and second devices do.
 	excluded_pattern+='|/(internal/(node/(gc|repair)|replication/history|controlplane/placement)|test/(browser|s3clients))$'
-	go_test+=('-skip=^(TestBenchFindsNoWrongAnswerOn30Nodes|TestPromisesHoldDuringOperatorProcedures)$')
+	go_test+=('-skip=^(TestBenchFindsNoWrongAnswerOn30Nodes|TestPromisesHold(DuringOperatorProcedures|OnTwoDevices))$')
 	# The fault test requires answers within the product's own timeouts, which starved processes miss. So it runs after the other clusters.
 	excluded_pattern+='|/test/faults$'
 	instrumented_fault_cluster_count=$(((core_count + 8) / 16))

@@ -138,6 +138,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [New allocations and replacements got unreachable nodes](placement-on-unreachable-nodes.md)
 - [The status was unavailable if round trips took 100 ms](probe-timeout-on-long-paths.md)
 - [A prune was repeated without end behind an undecided change of the retention](prune-behind-undecided-retention.md)
+- [An undecided prune blocked the listings of six members](prune-blocks-listings.md)
 - [A prune passed full members, and two losses then destroyed every version of a file](prune-past-full-members.md)
 - [Uploads and batches missed a pruned deletion](pruned-deletions.md)
 - [Prunes stalled the members of a busy allocation](prunes-stall-members.md)

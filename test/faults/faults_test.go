@@ -68,6 +68,11 @@ func TestPromisesHoldForSpreadAllocations(t *testing.T) {
 	runEpisodes(t, "minority,partial-write,kill-all", "--spread", "--rate=200", "--large-percent=3")
 }
 
+func TestPromisesHoldOnTwoDevices(t *testing.T) {
+	t.Parallel()
+	runEpisodes(t, "rotation,frontends,controllers,split,wipe", "--bulk-dirs")
+}
+
 func TestMountsKeepSavesUnderFaults(t *testing.T) {
 	if err := injector.CheckMountSupport(); err != nil && os.Getenv("OSTRAKA_REQUIRE_FUSE") == "" {
 		t.Skipf("a prerequisite of the mounts is missing: %v", err)

@@ -15,6 +15,9 @@ var _ = registerMutants([]mutant{
 	{"six-members-prolong-a-decision", "internal/replication/coordinator.TestSixMembersDoNotProlongTheWaitForADecision", []edit{
 		{"replication/coordinator/read.go", "return min(progressAt, FindQuorumContact(env, r.group.ID))", "return progressAt"},
 	}},
+	{"prune-uses-an-idle-ballot", "internal/replication/coordinator.TestPruneWithoutAQuorumLeavesListingsReadable", []edit{
+		{"replication/coordinator/coordinator.go", "s.Operation.Author == history.CollectorAuthor", "false"},
+	}},
 	{"read-ignores-deadline", "internal/engine/router.TestShortReadsDoNotDelayRefusal", []edit{
 		{"replication/coordinator/read.go", "return options.Deadline != 0 &&", "return false &&"},
 	}},

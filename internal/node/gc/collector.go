@@ -35,7 +35,7 @@ const (
 )
 
 // Author is the history.Operation.Author of the collector's operations.
-const Author = "collector"
+const Author = history.CollectorAuthor
 
 const (
 	// pruneConcurrency bounds the prunes, of about 1 ms each, behind which a request can wait on a member.

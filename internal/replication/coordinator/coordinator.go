@@ -30,6 +30,10 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
+// MaxBackgroundIdleTime is Options.MaxIdleTime for the operations of history.CollectorAuthor. Six members cannot decide a batch, which then
+// blocks their listings. So a Prepare first shows that a quorum still exists, unless one has just answered.
+const MaxBackgroundIdleTime = 250 * time.Millisecond
+
 // Options configures a Coordinator.
 type Options struct {
 	// WaitForAllMembers makes a recovery wait up to a second for every reachable member, so that
@@ -161,6 +165,9 @@ func (c *Coordinator) isTermOutdated(s *Submission) bool {
 		return false
 	}
 	if (c.options.MaxIdleTime != 0 && c.now-c.progressAt > c.options.MaxIdleTime) || c.hasMemberRestarted(t) {
+		return true
+	}
+	if s.Operation.Author == history.CollectorAuthor && c.now-c.progressAt > MaxBackgroundIdleTime {
 		return true
 	}
 	if base := s.Operation.BaseVersion; s.BaseVersionFixed && base != history.NoBaseVersion && base > t.head.Version {

@@ -79,6 +79,9 @@ func (n *Condition) getEncodedSize() int {
 // NoBaseVersion is the Operation.BaseVersion that disables the conflict check.
 const NoBaseVersion = math.MaxUint64
 
+// CollectorAuthor is the Author of the operations that members begin by themselves, such as prunes.
+const CollectorAuthor = "collector"
+
 // Operation is the unit of atomicity: all of its changes apply, in order, or none does.
 type Operation struct {
 	// ID makes the operation apply at most once.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/test/faults/checker"
 	"github.com/picoleta/ostraka/test/faults/record"
 	"github.com/picoleta/ostraka/test/faults/workload"
@@ -195,13 +196,17 @@ func (i *injector) restoreOldDisk() {
 func (i *injector) quiesce() {
 	i.finishWrites(i.timedUploads)
 	i.runStep(i.stopClients)
+	i.waitForConvergence()
+	i.isQuiescent = true
+}
+
+func (i *injector) waitForConvergence() {
 	i.runStep(func(ctx context.Context) error {
 		if _, isConverged := workload.WaitForConvergence(ctx, i.observer); !isConverged {
 			return errors.New("the members did not converge after the clients stopped")
 		}
 		return nil
 	})
-	i.isQuiescent = true
 }
 
 func (i *injector) resumeLoad() {
@@ -209,7 +214,9 @@ func (i *injector) resumeLoad() {
 	i.runStep(i.startClients)
 }
 
+// hasTentativeBatch follows the kill of four nodes without load. It first lets the time pass in which a prune can still begin.
 func (i *injector) hasTentativeBatch() (isFound bool) {
+	i.sleep(2 * coordinator.MaxBackgroundIdleTime)
 	i.retryStep(func(ctx context.Context) error {
 		inspections, err := workload.InspectAllocations(ctx, i.observer)
 		isFound = err == nil && slices.ContainsFunc(inspections, func(inspection *record.Inspection) bool {

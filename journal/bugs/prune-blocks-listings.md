@@ -1,0 +1,21 @@
+# An undecided prune blocked the listings of six members
+
+Status: current
+
+Found by the fault test, in one run of the episodes that CI omitted, with `--bulk-dirs`.
+
+**Symptom.** The load had stopped, and all ten members agreed. After the kill of four nodes for the final reads, each listing of one allocation failed after 4 s: "a write at version 10459 is undecided".
+The run was stopped after 10 minutes. Any fault test in CI could have hung in the same way.
+
+**Cause.** The six held one further batch, which only a member's collector can have begun. They [cannot decide it](../../docs/protocol.md#limits), and a listing reports the allocation's version.
+The kills may have interrupted that batch. But a home also sent a prune under its idle ballot at any later time, unless it knew that four members were down.
+So after a power cut of four machines, an allocation that nobody wrote to could lose its listings.
+
+**Fix.** An operation of the collector takes a new ballot if the present one has been idle for 250 ms. Its `Prepare` needs seven members, so without them it leaves nothing behind.
+
+A batch that the loss itself interrupts remains undecidable. Answering below it could report a lower version than an earlier listing did.
+So the injector now checks for a tentative batch after its kills. It then restarts the nodes, waits until all agree, and kills the same four again, at most three times. The final reads are unchanged.
+
+**Test.** `TestPruneWithoutAQuorumLeavesListingsReadable`.
+
+**Cost.** A prune of an idle allocation takes one more round.
