@@ -68,9 +68,10 @@ func TestPromisesHoldForSpreadAllocations(t *testing.T) {
 	runEpisodes(t, "minority,partial-write,kill-all", "--spread", "--rate=200", "--large-percent=3")
 }
 
+// Fewer operations may fill no segment, so that nothing moves to the bulk directories.
 func TestPromisesHoldOnTwoDevices(t *testing.T) {
 	t.Parallel()
-	runEpisodes(t, "rotation,frontends,controllers,split,wipe", "--bulk-dirs")
+	runEpisodes(t, "rotation,frontends,controllers,split,wipe", "--bulk-dirs", "--operations=12000")
 }
 
 func TestMountsKeepSavesUnderFaults(t *testing.T) {
