@@ -210,7 +210,9 @@ func (i *injector) verifyFinalState() {
 		i.runStep(i.stopClients)
 	}
 	// Its duration grows with the record, so only each read has a timeout.
-	i.runStep(func(context.Context) error { return workload.RecordReadBack(i.ctx, i.observer, i.config.GetRecordDirectory()) })
+	i.runStep(func(context.Context) error {
+		return workload.RecordReadBack(i.ctx, i.observer, i.config.GetRecordDirectory())
+	})
 }
 
 // killNodesForReadBack repeats the kills if they interrupt a node's own batch, such as a prune, because six members cannot decide that.
@@ -228,7 +230,9 @@ func (i *injector) killNodesForReadBack() {
 		i.runStep(func(ctx context.Context) error { return i.startProcesses(ctx, stopped) })
 		i.waitForConvergence()
 	}
-	i.runStep(func(context.Context) error { return fmt.Errorf("each of %d kills of four nodes left a tentative batch", maxAttemptCount) })
+	i.runStep(func(context.Context) error {
+		return fmt.Errorf("each of %d kills of four nodes left a tentative batch", maxAttemptCount)
+	})
 }
 
 // requireSpreadContent fails a run in which every save has fallen back to its allocation's own group.
