@@ -147,3 +147,24 @@ A model that wrote none of these changes read their diffs. It ran no mutants.
 | The simulator's confirmation of a repeated range write | Right. It is the rule for copies: only after a second attempt, and 7 members of one epoch must still confirm before the acknowledgement. No other kind of write gained an excuse |
 | `TestHomeCountsTheTimeInItsSocket` | As strict. Its second case required a missed conflict, and is now a known issue with the same expected status |
 | `TestSmallAllocationsLeaveTheNodesThatALargeOneFills` | The script's nodes, capacity and sizes, and the same result, through Go in place of S3. **Its timeout is looser:** 2 minutes against 35 s. One whole run took 15 s at a load average above 200. The timeout is unchanged |
+
+## Tests that had become weaker
+
+A model that wrote none of these changes read their diffs, and ran the mutants that the table names.
+
+| Test | Verdict |
+|---|---|
+| `TestSmallAllocationsLeaveTheNodesThatALargeOneFills` | Its limit of 35 s is restored. The wait took 1.3 and 3.8 s with the race detector, at a load average above 200 |
+| `TestFullStoreReclaimsSparseDeletions` | Its threshold follows the changed policy, so it cannot return. It now also requires that compaction runs at full speed for 40% of a reserve before saves are refused; the policy gives 50% |
+| `TestCapacityLevelsRecoverAfterDeletes` | Stricter about the levels: a mutant without `SpaceLow` failed 10 of 10 runs. Their order beside a running compaction is no property of the store, for writes that ignore the level |
+| `TestOverwritesAtHighFillAreDelayedAndNotRefused` | It still detects its bug: a mutant without the delay failed 10 of 10 runs. The store also passed 30 of 30 without the test's added interval |
+| `TestAutomaticPlacementExceedsTheCapacityOfOneGroup` | It repeated a save after any error, and now only after `ErrNoSpace`. That refusal, while other groups have space, is the bug `spread_full_group_refuses_large_files` or a relative of it |
+| `TestLifeCycleOfASpreadAllocation` | It had lost the seal at a client's exit. `TestCloseSealsAnUnusedRangeAtOnce` now checks that in virtual time |
+| The injector's waits for a status, and for each kind of operation | As strict. They only lengthen an outage or the load, and the checker's rules apply to the added time. A kind's only success may now follow the last fault |
+| The simulator's check of deleted fragments | It now covers extra fragments: after the deletion of one, its batch must be decided already, or never. It detects the mutant `commit-deletes-later-extras` |
+| The simulator's excuse for a false conflict beside two old disks | It is weaker, and excuses a real bug. It must go with that bug's fix |
+
+## Failures that only the unmerged work showed
+
+`TestForcedRemovalOfFiveEmptyNodesLeavesAUsableCluster` failed with "fewer than 5 members have its name". That error came from a rule of the unmerged work, which gave a creation 4 s to reach five members.
+`TestRollingUpgradeFailsNoRequest` once failed from the same rule. The cause of its failure in CI was not recorded.

@@ -61,6 +61,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Expired shared locks kept new readers out](expired-locks-fill-limit.md)
 - [A failed or interrupted download left damage, or reported success](failed-download.md)
 - [On an old state, failed mounts ended every vote of a group](failed-mounts-on-old-state.md)
+- [The fault test timed two calls as one](fault-test-times-two-calls.md)
 - [A fault test that stopped early reported thousands of lost writes](fault-test-without-final-reads.md)
 - [A file that changed during its upload was stored as a mixture, or stopped the command](file-changed-during-upload.md)
 - [Fixed timeouts ended requests that were making progress](fixed-timeouts.md)

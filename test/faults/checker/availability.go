@@ -129,7 +129,9 @@ func (c *availabilityChecker) checkRefusal(operation *record.Operation) {
 		if overlap.start >= overlap.end || c.mayFailWithAllNodes(operation, interval{period.start, overlap.end}) {
 			continue
 		}
-		duration := time.Duration(overlap.end - overlap.start)
+		// The abort of a refused upload is a call of its own, with its own limit.
+		abortBegun := min(max(operation.Response.AbortBegun, overlap.start), overlap.end)
+		duration := time.Duration(max(abortBegun-overlap.start, overlap.end-abortBegun))
 		c.report.SlowestRefusal = max(c.report.SlowestRefusal, duration)
 		if duration > RefusalLimit {
 			c.report.addViolation(RuleSlowRefusal, operation, "ran for %v without a quorum", duration)

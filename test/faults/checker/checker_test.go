@@ -213,6 +213,11 @@ func makeOutages(kind record.OutageKind, nodeCount int, peers ...string) (outage
 func TestAvailability(t *testing.T) {
 	refusedPut, failedGet := makePut(11000, 11001, 1).withOutcome(unavailable), makeGet(11000, 11001, 0).withOutcome(unavailable)
 	slowPut := makePut(9000, 15001, 1).withOutcome(unknown)
+	makeAborted := func(abortBegun, end int64) call {
+		aborted := makePut(9000, end, 1).withOutcome(unknown)
+		aborted.Response.AbortBegun = convertMilliseconds(abortBegun)
+		return aborted
+	}
 	copyCall := makeWrite(11000, 11001, record.Change{Kind: record.KindCopy, Source: 0, Path: 1})
 	clientPause := makeOutages(record.OutagePause, 1)
 	clientPause[0].Process = "client-0"
@@ -233,6 +238,9 @@ func TestAvailability(t *testing.T) {
 		"acknowledged before the 4th": {"", makePut(9999, 10001, 1), makeOutages(record.OutagePause, 4)},
 		"refusal within 5 s":          {"", makePut(9000, 15000, 1).withOutcome(unknown), makeOutages(record.OutagePause, 4)},
 		"refusal after 5 s":           {RuleSlowRefusal, slowPut, makeOutages(record.OutagePause, 4)},
+		"refusal and abort in time":   {"", makeAborted(15000, 20000), makeOutages(record.OutagePause, 4)},
+		"late refusal before abort":   {RuleSlowRefusal, makeAborted(15001, 15002), makeOutages(record.OutagePause, 4)},
+		"late abort":                  {RuleSlowRefusal, makeAborted(11000, 16001), makeOutages(record.OutagePause, 4)},
 		"paused client":               {"", slowPut, append(makeOutages(record.OutagePause, 4), clientPause...)},
 		"unreadable with 1 wiped":     {RuleFailedGet, failedGet, makeOutages(record.OutageWipe, 1)},
 		"unreadable with 2 down":      {"", failedGet, makeOutages(record.OutageKill, 2)},

@@ -129,6 +129,7 @@ func uploadParts(
 	getStallGate(ctx).waitForResumption()
 	result, err := upload.Complete(ctx, parts, client.CompleteOptions{Condition: condition})
 	if errors.Is(err, client.ErrConflict) {
+		recordAbortTime(ctx)
 		_ = upload.Abort(ctx) // It only frees space.
 	}
 	return result, err

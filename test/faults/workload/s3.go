@@ -144,6 +144,7 @@ func (f s3Frontend) uploadParts(
 		return makePutResponse(value, aws.ToString(output.ETag), 0), nil
 	}
 	if f.classifyError(err).IsAnswer() {
+		recordAbortTime(ctx)
 		_, _ = f.client.AbortMultipartUpload(
 			ctx, &s3.AbortMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId},
 		) // It only frees space.

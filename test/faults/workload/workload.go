@@ -232,13 +232,19 @@ func recordRequest(writer *record.Writer, target frontend, request *record.Reque
 	})
 }
 
+type abortTimeKey struct{}
+
+// recordAbortTime sets record.Response.AbortBegun. ctx comes from sendRequest.
+func recordAbortTime(ctx context.Context) { *ctx.Value(abortTimeKey{}).(*int64) = record.GetTime() }
+
 // sendRequest converts an error of the cluster to a response.
 func sendRequest(ctx context.Context, target frontend, request *record.Request) record.Response {
-	response, err := target.executeRequest(ctx, request)
+	var abortBegun int64
+	response, err := target.executeRequest(context.WithValue(ctx, abortTimeKey{}, &abortBegun), request)
 	if err == nil {
 		return response
 	}
-	response = record.Response{Outcome: target.classifyError(err)}
+	response = record.Response{Outcome: target.classifyError(err), AbortBegun: abortBegun}
 	if !response.Outcome.IsAnswer() {
 		response.Error = err.Error()
 	}
