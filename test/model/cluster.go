@@ -143,7 +143,7 @@ func (c *cluster) getVotingSlots() (voting slotSet) {
 }
 
 func (c *cluster) reportViolation(format string, arguments ...any) {
-	if c.violation == "" {
+	if c.violation == "" && !c.ignoresViolation(format) {
 		c.violation = fmt.Sprintf(format, arguments...)
 	}
 }

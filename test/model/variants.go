@@ -195,6 +195,8 @@ var variants = []variant{
 	{"witness-no-amnesia", 0, narrowOnly, false, 6, 0, &witnessModel{}, 0},
 	{"witness-handover", 0, narrowOnly, true, 6, 8, &witnessModel{amnesiacs: 0b1}, 0},
 	{"witness-narrow-tail", 0, narrowOnly, true, 6, 0, &witnessModel{0b1, beginsWithNarrowTail}, 0},
+	{"witness-earlier-fast-quorum", 0, narrowOnly, true, 6, 0, &witnessModel{0b11, decidesOnEight}, 0},
+	{"witness-three-old-disks", 0, narrowOnly, true, 0, 0, &witnessModel{0b111, checksOnlyDecisions}, 0},
 	{"witness-three-amnesiacs", 0, narrowOnly, true, 0, 0, &witnessModel{0b111, checksCertifiedPath}, 1501},
 	{"r1-restarted-member-refutes", 0, narrowOnly, true, 0, 0, &witnessModel{0b11, restartedMemberRefutes}, 3506},
 	{"r2-reader-trusts-restarted", 0, narrowOnly, true, 0, 0, &witnessModel{0b11, readerTrustsRestarted}, 3051},
@@ -210,4 +212,5 @@ var variants = []variant{
 	{"r12-kept-narrow-stays-narrow", 0, narrowOnly, true, 0, 0, &witnessModel{0b1, keptNarrowStaysNarrow}, 1027},
 	{"r13-fast-path-behind-narrow", 0, narrowOnly, false, 0, 0, &witnessModel{0, fastPathBehindNarrow}, 2537},
 	{"r14-batch-omits-covered", 0, narrowOnly, false, 6, 0, &witnessModel{0, batchOmitsCovered}, 668658},
+	{"r15-fast-quorum-eight", 0, narrowOnly, true, 0, 0, &witnessModel{0b111, decisionsOnEight}, 26},
 }

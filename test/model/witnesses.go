@@ -6,7 +6,7 @@ import (
 )
 
 // witnessModel selects the product's rules. Each batch names the runs of its members, and every restart begins a new run.
-// Unless it is narrow, an inlineWrite has two fragments for each member, and fastQuorum members decide it without a certificate.
+// Unless it is narrow, an inlineWrite has two fragments for each member, and all members decide it without a certificate.
 type witnessModel struct {
 	// amnesiacs can each restart on any earlier state, repeatedly, also while their earlier process keeps running.
 	// With more than two, only the batches that all members have accepted are checked.
@@ -14,7 +14,9 @@ type witnessModel struct {
 	defect    witnessDefect
 }
 
-const fastQuorum = 8
+// minFastQuorum members decided a wide batch in an earlier release, so a recovery assumes that number.
+// The variants with a defect decide on that many too, because each part of the recovery must hold for it.
+const minFastQuorum = 8
 
 type witnessDefect int
 
@@ -34,6 +36,9 @@ const (
 	fastPathBehindNarrow
 	keptNarrowStaysNarrow
 	beginsWithNarrowTail // no defect of the rules: the first coordinator is of an earlier release
+	decidesOnEight       // no defect with two amnesiacs: the coordinators are of the release with minFastQuorum
+	checksOnlyDecisions  // no defect of the rules: it omits reads and fragments, which three amnesiacs can lose
+	decisionsOnEight     // checksOnlyDecisions with minFastQuorum
 	checksCertifiedPath  // no defect of the rules: it shows their limit
 )
 
@@ -51,7 +56,13 @@ func (v *variant) getAmnesiacs() slotSet {
 }
 
 func (v *variant) checksOnlyFastPath() bool {
-	return v.getAmnesiacs().countSlots() > 2 && v.witnesses.defect != checksCertifiedPath
+	return v.getAmnesiacs().countSlots() > 2 && v.witnesses.defect == 0
+}
+
+// ignoresViolation reports whether the variant does not check the invariant that description names.
+func (v *variant) ignoresViolation(description string) bool {
+	name := getInvariantName(description)
+	return (v.hasDefect(checksOnlyDecisions) || v.hasDefect(decisionsOnEight)) && name != "agreement" && name != "exactly-once"
 }
 
 func (v *variant) hasDefect(defect witnessDefect) bool {
@@ -69,8 +80,8 @@ func (c *cluster) getFastQuorum(b ballot) int {
 		return N - 1
 	case c.rules.has(decideWithoutCertificate), c.hasDefect(fastQuorumSeven):
 		return W
-	case c.witnesses != nil && !c.isEarlierRelease(b):
-		return fastQuorum
+	case c.witnesses != nil && c.witnesses.defect != 0 && !c.hasDefect(checksOnlyDecisions) && !c.isEarlierRelease(b):
+		return minFastQuorum
 	}
 	return N
 }
@@ -97,13 +108,13 @@ func (c *cluster) planAnyRecovery(replies []replica, joiningCount int) recoveryP
 func (c *cluster) mayHaveTakenFastPath(replies []replica, joiningCount, index int) bool {
 	replyCount, witnessCount := c.countLacking(replies, index)
 	switch {
-	case c.batches[index].needsCertificate, witnessCount == N-fastQuorum && c.hasDefect(twoWitnessesRefute):
+	case c.batches[index].needsCertificate, witnessCount == N-minFastQuorum && c.hasDefect(twoWitnessesRefute):
 		return false
 	case c.isEarlierRelease(c.batches[index].ballot):
 		return replyCount <= 1 && replyCount+joiningCount <= N-K
 	}
 	mayBeRebuilt := N-replyCount-joiningCount >= wideHolderCount || c.hasDefect(waitsBesideFourJoining)
-	return witnessCount <= N-c.getFastQuorum(c.batches[index].ballot) && replyCount <= N-K && mayBeRebuilt
+	return witnessCount <= N-min(c.getFastQuorum(c.batches[index].ballot), minFastQuorum) && replyCount <= N-K && mayBeRebuilt
 }
 
 // findFastPathChain returns the longest extension of kept that the fast path may have decided.

@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
 		{"node/node/write.go", "written.DeferReply()", ""},
 	}},
-	{"fast-path-beside-three-down", travelTimeTest, []edit{{chainFile, "<= fastPathSpareCount", "<= cluster.MemberCount"}}},
+	{"fast-path-beside-down-member", travelTimeTest, []edit{{chainFile, " || absent != 0", ""}}},
 	{
 		"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{
 			{"replication/coordinator/coordinator.go", "c.announceAbandonment(c.term)", ""},

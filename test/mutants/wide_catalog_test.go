@@ -4,11 +4,15 @@ package mutants
 
 const extraFragmentsTest = "TestExtraFragmentsDoNotOutliveTheCommit"
 
+var fastQuorumEight = []edit{
+	{witnessesFile, "fastQuorum = cluster.MemberCount", "fastQuorum = minFastQuorum"}, {chainFile, " || absent != 0", ""},
+}
+
 var _ = registerMutants([]mutant{
 	{"longest-tail-wins", "TestDecidedBatchOutranksLongerTailOfLowerBallot", []edit{
 		{recoveryFile, "latestBallot.IsBelow(ballot) || (ballot == latestBallot &&", "latestBallot.Epoch == 0 || ("},
 	}},
-	{"two-witnesses-refute", "TestFastPathNeedsEightMembers", []edit{
+	{"two-witnesses-refute", "TestRecoveryKeepsFastPathWriteOfEarlierRelease", []edit{
 		{witnessesFile, "a.witnessCount > fastPathSpareCount", "a.witnessCount >= fastPathSpareCount"},
 	}},
 	{"waits-beside-four-joining", "TestSixRepliesDecideIfAllOthersAreJoining", []edit{
@@ -34,5 +38,12 @@ var _ = registerMutants([]mutant{
 		{"replication/replica/state_transfer.go", "erasure.IsExtraSlot(address.Slot)", "erasure.IsExtraSlot(0)"},
 	}},
 	{"handover-omits-extras", simulatorTest, []edit{{installFile, "fragments[r.makeExtraAddress(blob)]", "nil"}}},
-	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{{baseRuleFile, "accepted[fastPathSpareCount+", "accepted[1+"}}},
+	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{{baseRuleFile, "accepted[maxOldDiskCount]", "accepted[1]"}}},
+	{"fast-quorum-nine", "TestFastPathNeedsAllMembers", []edit{{witnessesFile, "fastQuorum = cluster.MemberCount", "fastQuorum = 9"}}},
+	{"extra-deleted-before-commit", simulatorTest, []edit{
+		{voteFile, "return entry.effects.Outcome", "if len(r.tail) > 1 { for _, blob := range r.tail[0].batch.InlineBlobs " +
+			"{ t.deleteKey(r.makeExtraKey(blob.ID)) } }; return entry.effects.Outcome"},
+	}},
+	{"fast-quorum-eight", "TestWriteOnFewerThanTenMembersSurvivesOldDisks", fastQuorumEight},
+	{"fast-quorum-eight-in-simulator", "internal/testing/sim.TestThreeOldDisksAmongEightHolders", fastQuorumEight},
 })

@@ -92,6 +92,7 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 
 // computeBound returns the highest version that the replies in sent may have decided.
 // A decision needs the Accept replies of fastQuorum members or the certificates of W, and a silent member may have sent either.
+// The slack for old disks on the fast path also covers minFastQuorum.
 func computeBound(reporters cluster.SlotSet, sent *[cluster.MemberCount]wire.Acknowledgements) uint64 {
 	if reporters.Count() < cluster.DataCount {
 		return history.NoBaseVersion
@@ -102,7 +103,7 @@ func computeBound(reporters cluster.SlotSet, sent *[cluster.MemberCount]wire.Ack
 	}
 	slices.Sort(accepted)
 	slices.Sort(certified)
-	return max(accepted[fastPathSpareCount+toleratedOldDisks], certified[toleratedCount+toleratedOldDisks])
+	return max(accepted[maxOldDiskCount], certified[toleratedCount+toleratedOldDisks])
 }
 
 // getReportWait returns how long a write of age waits for further reports.

@@ -23,21 +23,22 @@ func TestWriteConflictsWithAKeptBatchThatWasNotAcknowledged(t *testing.T) {
 }
 
 func TestOldDiskCausesNoConflict(t *testing.T) {
-	s := newScenario(t)
-	_, firstWrite := s.startWrite(firstEight, "x", "first")
-	firstWrite.requireApplied()
-	s.revertFirstMember()
+	for holders, oldDisks := range map[string]string{allMembers: "01", firstEight: "01", firstSeven: "0"} {
+		s := newScenario(t)
+		s.decideWrite(holders, "x", "first")
+		s.revertMembers(oldDisks)
 
-	other := s.newClient()
-	secondWrite := other.put("x", "second")
-	other.run(allMembers)
-	secondWrite.requireApplied()
+		other := s.newClient()
+		secondWrite := other.put("x", "second")
+		other.run(allMembers)
+		secondWrite.requireApplied()
+	}
 }
 
 func TestFastPathEndsAtItsLimit(t *testing.T) {
 	s := newScenario(t)
 	client := s.newClient()
-	client.setHealth("012", wire.HealthSlow)
+	client.setHealth("0", wire.HealthSlow)
 	write := client.put("x", "content")
 	client.prepare(allMembers)
 	client.deliver(wire.KindAccept, allMembers)

@@ -135,6 +135,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	if len(writes)+len(recoveries) == 0 && (len(c.queue) == 0 || !t.needsEmptyBatch()) {
 		return false
 	}
+	absent := health.down | health.slow
 	batch := history.Batch{
 		Version:    t.head.Version + 1,
 		Parent:     t.head.Hash,
@@ -143,11 +144,12 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 		Witnesses:  t.witnesses,
 		Undone:     t.undone,
 		Operations: make([]history.Operation, len(writes)),
-		// With too few members for the fast path, another coordinator can tell from them that the batch is not acknowledged yet.
-		IsWide: (health.down|health.slow).Count() <= fastPathSpareCount && erasure.IsWideSize(countInlineBytes(writes)),
+		// The extra fragments also keep a certified batch decodable if old disks leave it under K holders.
+		IsWide: absent.Count() < toleratedCount && erasure.IsWideSize(countInlineBytes(writes)),
 	}
 	// A decision includes the ancestors, which a recovery must rebuild unless a certificate covers them.
-	batch.NeedsCertificate = !batch.IsWide || t.lastNarrowVersion > t.certifiable
+	// Beside an absent member, the flag tells other coordinators that the replies to Accept acknowledge nothing.
+	batch.NeedsCertificate = !batch.IsWide || absent != 0 || t.lastNarrowVersion > t.certifiable
 	batch.CoveredVersion = t.certifiable
 	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock)
 	fragments := make([]erasure.WideFragments, 0, len(writes))

@@ -172,6 +172,7 @@ func TestDecidedBatchIsRetainedOnlyBrieflyForSlowMembers(t *testing.T) {
 		client.health[8], client.health[9] = wire.HealthSlow, health
 		write := client.put("y", "Y")
 		client.deliver(wire.KindAccept, firstEight)
+		client.deliver(wire.KindCertify, firstEight)
 		write.requireApplied()
 
 		client.advanceClock(expectedAge - 1)

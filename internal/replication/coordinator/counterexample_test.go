@@ -18,8 +18,7 @@ import (
 
 func TestSixRepliesNeverWait(t *testing.T) {
 	s := newScenario(t)
-	_, acknowledged := s.startWrite("01236789", "x", "X")
-	acknowledged.requireApplied()
+	s.storeEarlierFastPathWrite("01236789", "x", "X")
 	s.replaceMembers("9")
 	s.revertMembers("01")
 
@@ -310,12 +309,9 @@ func TestDecideWithoutCertificate(t *testing.T) {
 	s.requireContent(allMembers, "x", "X")
 }
 
-func TestFastPathNeedsEightMembers(t *testing.T) {
+func TestRecoveryKeepsFastPathWriteOfEarlierRelease(t *testing.T) {
 	s := newScenario(t)
-	client, write := s.startWrite(firstSeven, "x", "X")
-	require.False(t, write.isDone)
-	client.deliver(wire.KindAccept, "7")
-	write.requireApplied()
+	s.storeEarlierFastPathWrite(firstEight, "x", "X")
 	s.revertMembers("01")
 	s.completeWrite("0123489")
 	s.requireContent("012389", "x", "X")

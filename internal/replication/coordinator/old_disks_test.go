@@ -19,6 +19,12 @@ func (s *scenario) requireUndecidable(slots string) {
 	require.ErrorIs(s.t, read.err, wire.ErrUnavailable)
 }
 
+// storeEarlierFastPathWrite leaves a write on eight receivers, which a coordinator of an earlier release has then acknowledged.
+func (s *scenario) storeEarlierFastPathWrite(receivers, path, content string) {
+	require.Len(s.t, receivers, minFastQuorum)
+	s.startWrite(receivers, path, content)
+}
+
 // startDeletion starts to delete x, which it first writes. All members prepare, and only receivers accept.
 func (s *scenario) startDeletion(receivers string) (*testClient, *testWrite) {
 	s.decideWrite(allMembers, "x", "X").deliver(wire.KindCommit, allMembers)
@@ -40,6 +46,25 @@ func TestFastPathWriteSurvivesOldDisks(t *testing.T) {
 		s.completeWrite(test.reachable)
 		s.requireContent(allMembers, "x", "X")
 	}
+}
+
+func TestWriteOnFewerThanTenMembersSurvivesOldDisks(t *testing.T) {
+	for _, test := range []struct{ holders, oldDisks, reachable string }{
+		{firstEight, "012", allMembers}, {firstEight, "012", "01234589"}, {"012345678", "0123", allMembers}, {firstSeven, "012", allMembers},
+	} {
+		s := newScenario(t)
+		s.decideWrite(test.holders, "x", "X")
+		s.revertMembers(test.oldDisks)
+		s.completeWrite(test.reachable)
+		s.requireContent(allMembers, "x", "X")
+	}
+}
+
+func TestFastPathNeedsAllMembers(t *testing.T) {
+	client, write := newScenario(t).startWrite("012345678", "x", "X")
+	require.False(t, write.isDone)
+	client.deliver(wire.KindAccept, "9")
+	write.requireApplied()
 }
 
 func TestWriteSurvivesTwoImagesFromAfterItsPrepare(t *testing.T) {

@@ -12,8 +12,7 @@ import (
 // The write is acknowledged on the fast path. Six votes with two holders would roll it back if the other four counted as joining.
 func TestReadErrorsDoNotRollBackAnAcknowledgedWrite(t *testing.T) {
 	s := newScenario(t)
-	_, write := s.startWrite(firstEight, "x", "X")
-	write.requireApplied()
+	s.storeEarlierFastPathWrite(firstEight, "x", "X")
 	s.revertMembers("05")
 	setReadErrors := func(err error) {
 		for slot := range parseSlots("1234").All() {

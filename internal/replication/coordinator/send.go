@@ -142,7 +142,7 @@ func (c *Coordinator) sendCertificates(t *term, health groupHealth) {
 	undecided := t.getUndecided()
 	oldest, failed := undecided[0], t.getFailed()
 	absent := (health.slow | failed | t.fenced) &^ t.getAcceptors(oldest.batch.Version)
-	if absent.Count() <= fastPathSpareCount && !oldest.batch.NeedsCertificate {
+	if absent == 0 && !oldest.batch.NeedsCertificate {
 		delay := min(max((oldest.certifiableAt-oldest.createdAt)/2, minCertifyDelay), maxCertifyDelay)
 		if !c.waitUntil(oldest.certifiableAt + delay) {
 			return

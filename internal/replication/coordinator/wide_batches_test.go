@@ -60,7 +60,7 @@ func (c *testClient) countRounds(slots string, isDone *bool) (roundCount int) {
 
 func TestRoundsOfSavesAndOpens(t *testing.T) {
 	for _, health := range []wire.Health{wire.HealthDown, wire.HealthSlow} {
-		for absentCount, saveRoundCount := range []int{1, 1, 1, 2} {
+		for absentCount, saveRoundCount := range []int{1, 2, 2, 2} {
 			t.Run(fmt.Sprintf("%d members with health %d", absentCount, health), func(t *testing.T) {
 				s, present := newScenario(t), allMembers[absentCount:]
 				writer, reader := s.newClient(), s.newClient()
@@ -84,9 +84,12 @@ func TestRoundsOfSavesAndOpens(t *testing.T) {
 	}
 }
 
-func TestSaveTakesOneRoundBeforeTwoFailuresAreNoticed(t *testing.T) {
+func TestSaveIsCertifiedBeforeTwoFailuresAreNoticed(t *testing.T) {
 	writer := newScenario(t).decideWrite(allMembers, "x", "first")
-	require.Equal(t, 1, writer.countRounds(firstEight, &writer.put("x", "second").isDone))
+	write := writer.put("x", "second")
+	writer.deliver(wire.KindAccept, firstEight)
+	writer.advanceClock(minCertifyDelay)
+	require.Equal(t, 1, writer.countRounds(firstEight, &write.isDone))
 }
 
 func TestSevenRestartedMembersDecideWithAnyHolderCount(t *testing.T) {
@@ -124,8 +127,7 @@ func TestDecidedBatchOutranksLongerTailOfLowerBallot(t *testing.T) {
 	first.put("x1", "X1")
 	first.put("x2", "X2")
 	first.deliver(wire.KindAccept, "0")
-	_, write := s.startWrite("23456789", "y", "Y")
-	write.requireApplied()
+	s.storeEarlierFastPathWrite("23456789", "y", "Y")
 	s.completeWrite(firstSeven)
 	s.requireContent(allMembers, "y", "Y")
 }
@@ -133,7 +135,7 @@ func TestDecidedBatchOutranksLongerTailOfLowerBallot(t *testing.T) {
 func TestFastPathDoesNotDecideAnUncertifiedNarrowParent(t *testing.T) {
 	client := newScenario(t).decideWrite(allMembers, "base", "B")
 	parent, child := client.put("x", narrowContent), client.put("y", "Y")
-	client.deliver(wire.KindAccept, firstEight)
+	client.deliver(wire.KindAccept, allMembers)
 	require.False(t, parent.isDone, "seven votes could show five of its fragments, and no certificate")
 	client.deliver(wire.KindCertify, firstSeven)
 	child.requireApplied()
@@ -173,8 +175,7 @@ func TestNarrowTailKeepsTheRulesOfItsRelease(t *testing.T) {
 func TestKeptNarrowBatchGetsExtraFragments(t *testing.T) {
 	s := newScenario(t)
 	s.storeNarrowBatch("012345", "x", "X")
-	_, write := s.startWrite(firstEight, "y", "Y")
-	write.requireApplied()
+	s.storeEarlierFastPathWrite(firstEight, "y", "Y")
 	s.completeWrite(lastSeven)
 	s.requireContent(lastSeven, "x", "X")
 }

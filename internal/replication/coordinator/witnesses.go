@@ -16,9 +16,13 @@ const (
 	maxLostCount = cluster.MemberCount - cluster.DataCount
 	// maxOldDiskCount of them may vote although they have.
 	maxOldDiskCount = 2
-	// fastQuorum members decide a wide batch without a certificate. Any W votes then include enough holders to rebuild it.
-	fastQuorum         = erasure.WideHolderCount + toleratedCount + maxOldDiskCount
-	fastPathSpareCount = cluster.MemberCount - fastQuorum
+	// fastQuorum members decide a wide batch without a certificate. With fewer, maxLostCount losses could leave under K holders,
+	// which a recovery must roll back, because a crashed writer leaves them too.
+	fastQuorum = cluster.MemberCount
+	// minFastQuorum is the fastQuorum of an earlier release. A batch does not name its release, so a recovery assumes this one.
+	// Any W votes then include enough holders to rebuild the batch.
+	minFastQuorum      = erasure.WideHolderCount + toleratedCount + maxOldDiskCount
+	fastPathSpareCount = cluster.MemberCount - minFastQuorum
 )
 
 // isWitness counts every run for a batch of an earlier release, which names none and keeps its rules.
@@ -41,7 +45,7 @@ func (a absence) excludesDecision() bool {
 	return a.witnessCount > cluster.MemberCount-cluster.DataCount || a.memberCount > toleratedCount+maxLostCount
 }
 
-// excludesFastPath reports whether a wide batch cannot have been on fastQuorum members. joiningCount further ones have lost their state.
+// excludesFastPath reports whether a wide batch cannot have been on minFastQuorum members. joiningCount further ones are joining.
 func (a absence) excludesFastPath(joiningCount int) bool {
 	return a.witnessCount > fastPathSpareCount || a.memberCount > fastPathSpareCount+maxOldDiskCount ||
 		cluster.MemberCount-a.memberCount-joiningCount < erasure.WideHolderCount

@@ -136,7 +136,8 @@ func (c *call) recordWitness() {
 	}
 }
 
-// isProvenUnacknowledged reports whether the witnesses rule out both paths of a decision of version, even if one has lost writes.
+// isProvenUnacknowledged reports whether the witnesses rule out both paths of a decision of version, even if one has lost
+// a certificate, or two a batch.
 func (a *attempt) isProvenUnacknowledged(version uint64) bool {
 	lackingCount, uncertifiedCount := 0, 0
 	for slot := range a.witnesses.All() {
@@ -144,7 +145,7 @@ func (a *attempt) isProvenUnacknowledged(version uint64) bool {
 		uncertifiedCount += countTrue(a.states[slot].certified < version)
 	}
 	isCertifiable := cluster.MemberCount-uncertifiedCount+1 >= cluster.WriteQuorum
-	allowsFastPath := cluster.MemberCount-lackingCount+1 >= fastQuorum
+	allowsFastPath := cluster.MemberCount-lackingCount+2 >= fastQuorum
 	return a.witnesses.Count() >= cluster.DataCount && !allowsFastPath && !isCertifiable
 }
 

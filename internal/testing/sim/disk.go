@@ -5,6 +5,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -27,10 +28,15 @@ type disk struct {
 // Write implements kv.Store. A write that nobody awaits stays unsynced for longer, so a crash often loses a commit.
 func (d *disk) Write(mutations []kv.Mutation) kv.Position {
 	s := d.process.sim
+	var extraDeletions [][]byte
 	for _, mutation := range mutations {
 		switch kv.Space(mutation.Key[0]) {
 		case kv.SpaceFragment:
-			s.observeFragmentWrite(d, mutation)
+			if _, address := replica.ParseFragmentKey(mutation.Key); !erasure.IsExtraSlot(address.Slot) {
+				s.observeFragmentWrite(d, mutation)
+			} else if mutation.Value == nil && d.Get(mutation.Key) != nil {
+				extraDeletions = append(extraDeletions, mutation.Key)
+			}
 		case kv.SpaceReplica:
 			model := s.getModel(cluster.ParseAllocationKey(mutation.Key[1:]))
 			header := decodeHeader(mutation.Value)
@@ -40,6 +46,9 @@ func (d *disk) Write(mutations []kv.Mutation) kv.Position {
 			d.headers[model.id.Serial] = header
 		default:
 		}
+	}
+	for _, key := range extraDeletions {
+		s.observeExtraDeletion(d, key)
 	}
 	d.scheduleSync(&d.isFlushPending, s.profile.flushDelay)
 	return d.Store.Write(mutations)

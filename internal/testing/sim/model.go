@@ -243,6 +243,22 @@ func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	s.mark(markFragmentCollected)
 }
 
+// observeExtraDeletion checks that a member keeps an extra fragment until it has committed its batch, or that can never be decided.
+// It follows the header of the same write.
+func (s *simulation) observeExtraDeletion(d *disk, key []byte) {
+	allocation, address := replica.ParseFragmentKey(key)
+	model := s.getModel(allocation)
+	header, blob := d.getHeader(model), model.getBlob(address.Blob)
+	switch {
+	case !d.process.isCurrentMember(model.group, address.Slot-cluster.MemberCount):
+	case blob.namedVersion == 0:
+		blob.isCollected = true
+	case blob.namedVersion > header.State.Head.Version && model.isLive(address.Blob):
+		s.failf("collection: %s deletes its extra fragment of blob %v before it commits version %d",
+			d.process.name, address.Blob, blob.namedVersion)
+	}
+}
+
 // checkHeader checks a member's state after each of its writes.
 func (m *allocationModel) checkHeader(p *process, previous, header *replica.Header) {
 	s, head := m.sim, header.State.Head

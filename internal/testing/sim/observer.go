@@ -12,7 +12,7 @@ import (
 )
 
 // fastQuorum members decide a batch without a certificate.
-const fastQuorum = 8
+const fastQuorum = cluster.MemberCount
 
 // ballotProgress holds the chain of one ballot, and the versions for which each member has sent a positive reply.
 type ballotProgress struct {

@@ -10,7 +10,7 @@ const (
 	memberCount = 10
 	readQuorum  = 6
 	writeQuorum = 7
-	fastQuorum  = 8
+	fastQuorum  = memberCount
 )
 
 // variant switches one part of the rule off.

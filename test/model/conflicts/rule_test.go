@@ -55,7 +55,7 @@ func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedV
 	if c.trustsOldDisks {
 		slack = 0
 	}
-	bound := min(max(accepted[memberCount-fastQuorum+slack], certified[memberCount-writeQuorum+slack]), possibleVersion)
+	bound := min(max(accepted[memberCount-fastQuorum+2*slack], certified[memberCount-writeQuorum+slack]), possibleVersion)
 	return min(bound, provenVersion), provenVersion < bound
 }
 
