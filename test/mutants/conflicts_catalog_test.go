@@ -50,6 +50,9 @@ var _ = registerMutants([]mutant{
 	}},
 
 	// A write never conflicts with one that was acknowledged before it began.
+	{"base-omits-kept-batches", "TestWriteDuringARecoveryFollowsTheAcknowledgedKeptBatches", []edit{
+		{"replication/coordinator/base.go", "decidedVersion >= e.recovered.lastVersion", "true"},
+	}},
 	{"base-trusts-one-old-disk", "TestOldDiskCausesNoConflict", []edit{{baseRuleFile, "toleratedOldDisks = 1", "toleratedOldDisks = 0"}}},
 	{"base-ignores-certificates", simulatorTest, []edit{
 		{acknowledgementsFile, "max(r.header.Certificate.Version, committed)", "0"},

@@ -24,7 +24,7 @@ var probeQuery = history.Query{Kind: history.QueryFile, Path: "/"}
 
 // baseEvidence is what a term knows of past acknowledgements. Prepare supplies it, so a healthy write sends nothing for it.
 type baseEvidence struct {
-	// reports cover the time before firstDecisionAt. Their members have promised the ballot, and so acknowledge no earlier one again.
+	// reports cover the time until the kept batches are decided. Their members have promised the ballot, and acknowledge no earlier one.
 	reports    baseReports
 	recovered  knownHistory
 	preparedAt time.Duration
@@ -58,23 +58,38 @@ func (e *baseEvidence) hasDecidedBy(instant time.Duration) bool {
 }
 
 func (e *baseEvidence) findBase(startedAt time.Duration) Base {
-	if !e.hasDecidedBy(startedAt) && len(e.reports) >= cluster.DataCount {
-		return e.reports.findBase(startedAt, e.recovered)
-	}
+	var decidedVersion uint64
 	if e.hasDecidedBy(startedAt) {
-		if decided, isExact := e.decisions.FindEntry(startedAt); isExact {
-			return Base{Version: decided.Committed, isSettled: true}
+		decided, isExact := e.decisions.FindEntry(startedAt)
+		if !isExact {
+			return Base{IsUncertain: true}
+		}
+		// An earlier ballot may have acknowledged the kept batches that this one had not decided yet.
+		if decidedVersion = decided.Committed; decidedVersion >= e.recovered.lastVersion {
+			return Base{Version: decidedVersion, isSettled: true}
 		}
 	}
-	return Base{IsUncertain: true}
+	base := Base{IsUncertain: true}
+	if len(e.reports) >= cluster.DataCount {
+		base = e.reports.findBase(startedAt, e.recovered)
+	}
+	base.Version = max(base.Version, decidedVersion)
+	return base
 }
 
-// resolveBase gives s its base version in the active term t, once. It returns false if s needs the reports of a later Prepare.
+// resolveBase gives s its base version in the active term t. It returns false if s needs the reports of a later Prepare.
 func (t *term) resolveBase(s *Submission) bool {
-	if s.BaseVersionFixed || s.isRecovery || s.baseTerm == t.number {
+	if s.BaseVersionFixed || s.isRecovery {
 		return true
 	}
 	base := t.evidence.findBase(s.startedAt)
+	if s.baseTerm == t.number {
+		// The write has waited for a later batch. Reports that arrived meanwhile may lower its base version.
+		if !base.IsUncertain {
+			s.Operation.BaseVersion, s.Operation.IsBaseUncertain = base.Version, false
+		}
+		return true
+	}
 	mayImprove := base.IsUncertain || (!base.isSettled && t.evidence.isDelayed)
 	if mayImprove && s.firstTerm > t.number && s.startedAt < t.evidence.preparedAt && s.Operation.MayConflict() {
 		return false

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +21,27 @@ func TestWriteConflictsWithAKeptBatchThatWasNotAcknowledged(t *testing.T) {
 	firstWrite.requireApplied()
 	secondWrite.requireStatus(history.StatusConflict)
 	s.requireContent(allMembers, "x", "first")
+}
+
+// The first round of this recovery decides only the deletion, which a certificate covers.
+func TestWriteDuringARecoveryFollowsTheAcknowledgedKeptBatches(t *testing.T) {
+	s := newScenario(t)
+	first := s.decideWrite(allMembers, "deleted", "base")
+	first.deliver(wire.KindCommit, allMembers)
+	first.submit(makeChange(history.Change{Kind: history.ChangeDelete, Path: "deleted"}))
+	acknowledged := first.put("x", "first")
+	first.deliver(wire.KindAccept, allMembers)
+	acknowledged.requireApplied()
+
+	second := s.newClient()
+	second.put("y", narrowContent)
+	second.prepare(allMembers)
+	second.deliver(wire.KindAccept, allMembers)
+	require.EqualValues(t, 2, second.GetKnownVersion())
+	second.advanceClock(time.Millisecond)
+	later := second.put("x", "second")
+	second.run(allMembers)
+	later.requireApplied()
 }
 
 func TestOldDiskCausesNoConflict(t *testing.T) {
