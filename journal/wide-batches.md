@@ -35,7 +35,7 @@ A longer search found one blocked recovery in 669,000 schedules (`r14`): a highe
 
 **A cost in safety beyond the fault model.** An independent test killed all nodes and restored four undetected old disks. One of 81,758 acknowledged writes was rolled back, against none of 66,942 before.
 A write on 8 or 9 members used to get a certificate, and now has none, so five members without it undo it. Waiting for more votes does not help: the case occurs with all ten answering.
-Keeping every batch with 3 holders that no witnesses refute passes that case, but after a power cut it completes writes below six holders, which the design rolls back. That choice is open.
+Keeping every batch with 3 holders that no witnesses refute passes that case, but after a power cut it completes writes below six holders, which the design rolls back. [The fast path needs all ten again](bugs/three-old-disks.md), so the figures below for a paused or killed node no longer hold.
 
 ## Measurements
 
