@@ -85,8 +85,8 @@ func (t *term) resolveBase(s *Submission) bool {
 	base := t.evidence.findBase(s.startedAt)
 	if s.baseTerm == t.number {
 		// The write has waited for a later batch. Reports that arrived meanwhile may lower its base version.
-		if !base.IsUncertain {
-			s.Operation.BaseVersion, s.Operation.IsBaseUncertain = base.Version, false
+		if !base.IsUncertain && base.Version < s.Operation.BaseVersion {
+			s.Operation.BaseVersion = base.Version
 		}
 		return true
 	}
