@@ -207,6 +207,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An append was torn, read at a wrong offset, or replaced a new log](torn-and-replacing-appends.md)
 - [A scan ended early, and a rebuilt member lacked files](truncated-scans.md)
 - [Two owners held one exclusive lock](two-holders-of-one-lock.md)
+- [The rename of a lost file released its only readable version](rename-released-readable-version.md)
+- [Spread content was deleted on an unchecked member's list](release-from-unchecked-replica.md)
 - [A takeover gave a false conflict](takeover-false-conflict.md)
 - [Three old disks rolled back a save that five members held](three-old-disks.md)
 - [Two recent disk images rolled back an acknowledged deletion](two-old-disks.md)

@@ -30,6 +30,11 @@ func (c *Collector) observeSpreading(allocation cluster.AllocationID, state *his
 
 // runReleases takes one step of an owner's committed queue in each data allocation. Each step may be repeated at any later time.
 func (c *Collector) runReleases(owner cluster.AllocationID, done func(error)) {
+	// The closing of a range deletes each blob that this member does not list, so an absent key would destroy a current file.
+	if c.repairer.ExpediteFirstCheck(owner) {
+		done(errMayLackKeys)
+		return
+	}
 	snapshot, state := c.openSnapshot(owner)
 	if snapshot == nil {
 		done(nil)

@@ -29,6 +29,10 @@ type holderPage struct {
 	stripeCount uint32
 }
 
+func (c *Collector) newHolderCheck(owner cluster.AllocationID) *holderCheck {
+	return &holderCheck{env: c.ForeignEnvironment, owner: owner, lastPages: map[cluster.AllocationID]*holderPage{}}
+}
+
 // addFile appends an element to counts. A file that is nil or empty counts as held by all members.
 func (h *holderCheck) addFile(file *history.File) {
 	h.counts = append(h.counts, holderCounts{cluster.MemberCount, cluster.MemberCount})

@@ -19,7 +19,7 @@ const (
 	delayPerKeptFile = 10 * time.Millisecond
 )
 
-// releasePass visits each path with kept files once, and releases those whose path is deleted or has a file with SuccessorQuorum holders.
+// releasePass visits each path with kept files once, and releases those whose successor is deleted or has SuccessorQuorum holders.
 // Only the allocation's prune task uses it.
 type releasePass struct {
 	// horizon is that of the state at the start. Each file that the pass checks follows all that were kept up to it.
@@ -71,7 +71,7 @@ func (p *releasePass) recordFailure(cause error) { p.cause, p.lostPaths = cause,
 
 // checkKeptPage calls done with the paths of the next page whose kept files may be released.
 func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *releasePass, done func(released []string, isLast bool)) {
-	check := &holderCheck{env: c.ForeignEnvironment, owner: allocation, lastPages: map[cluster.AllocationID]*holderPage{}}
+	check := c.newHolderCheck(allocation)
 	snapshot, _ := c.openSnapshot(allocation)
 	if snapshot == nil {
 		pass.recordFailure(errBehind)

@@ -80,10 +80,17 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 				return
 			}
 			c.checkMembers(group, t, request, func(replies []*wire.CheckPruneReply, err error) {
-				if err == nil {
-					c.permitPrune(t, request, replies)
+				if err != nil {
+					done(err)
+					return
 				}
-				done(err)
+				change := c.makePrune(t, request, replies)
+				c.limitToReadableMoves(allocation, t, &change, func(err error) {
+					if err == nil {
+						c.permitPrune(allocation, t, change)
+					}
+					done(err)
+				})
 			})
 		})
 	}
@@ -146,8 +153,8 @@ func (c *Collector) selectUsableReplies(t *tracker, replies []*wire.CheckPruneRe
 	return usable, nil
 }
 
-// permitPrune sets t.permitted from the usable replies to request, and schedules the next step.
-func (c *Collector) permitPrune(t *tracker, request *wire.CheckPrune, replies []*wire.CheckPruneReply) {
+// makePrune returns the prune that the usable replies to request allow.
+func (c *Collector) makePrune(t *tracker, request *wire.CheckPrune, replies []*wire.CheckPruneReply) history.Change {
 	completeCount := 0
 	for _, reply := range replies {
 		if reply.IsComplete && reply.Committed >= request.Version {
@@ -160,14 +167,21 @@ func (c *Collector) permitPrune(t *tracker, request *wire.CheckPrune, replies []
 	defer c.mutex.Unlock()
 	// The replies say nothing about the content in data allocations.
 	change.Prune.KeepsReplaced = change.Prune.KeepsReplaced || t.state.Spread.LocationCount > 0
+	return change
+}
+
+// permitPrune sets t.permitted, and schedules the next step.
+func (c *Collector) permitPrune(allocation cluster.AllocationID, t *tracker, change history.Change) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if t.state.IsPrunedTo(t.state.LastSupersedeVersion) && change.Prune.RecordLimit <= t.state.PrunedVersion {
 		// The prune would only add its own record.
 		t.isPruning = false
-		c.prunes.Add(request.Allocation, t.getRetryDelay())
+		c.prunes.Add(allocation, t.getRetryDelay())
 		return
 	}
 	t.permitted = &permission{change, c.getUptime()}
-	c.prunes.Add(request.Allocation, 0)
+	c.prunes.Add(allocation, 0)
 }
 
 // findRecordLimit returns the last version whose batch record no member needs. Without its next record, a

@@ -109,7 +109,7 @@ type KeptPath struct {
 	Path string
 	// LastVersion is the highest version at which one of them can be read.
 	LastVersion uint64
-	// Current is nil if the path is deleted.
+	// Current is the path's successor, which a rename may have moved. It is nil after a deletion.
 	Current *File
 }
 
@@ -118,12 +118,13 @@ func ScanKeptPaths(reader kv.Reader, allocation cluster.AllocationID, start stri
 	keys := keyBuilder{allocation}
 	return func(yield func(KeptPath) bool) {
 		var kept KeptPath
+		finder := newSuccessorFinder(reader, allocation)
 		for key := range kv.ScanRange(reader, keys.makeKeptPrefix(start), kv.GetPrefixEnd(keys.makeKeptPrefix(""))) {
 			if path := parseEscapedPath(key, versionKeyLength); path != kept.Path {
 				if kept.Path != "" && !yield(kept) {
 					return
 				}
-				kept = KeptPath{Path: path, Current: decodeFile(reader.Get(keys.makeFileKey(path)))}
+				kept = KeptPath{Path: path, Current: finder.findSuccessor(path)}
 			}
 			kept.LastVersion = parseSupersedingVersion(key) - 1
 		}

@@ -12,5 +12,6 @@ func FindKeptPath(reader kv.Reader, allocation cluster.AllocationID, path string
 	if key == nil || parseSupersedingVersion(key) > lastVersion {
 		return KeptPath{}, false
 	}
-	return KeptPath{Path: path, LastVersion: parseSupersedingVersion(key) - 1, Current: decodeFile(reader.Get(keys.makeFileKey(path)))}, true
+	successor := newSuccessorFinder(reader, allocation).findSuccessor(path)
+	return KeptPath{Path: path, LastVersion: parseSupersedingVersion(key) - 1, Current: successor}, true
 }

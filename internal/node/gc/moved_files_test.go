@@ -1,0 +1,56 @@
+package gc_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// renameLostFile moves a lost file from shots/scene to final/take after delay. It returns the version of its earlier content.
+func (f *fixture) renameLostFile(delay time.Duration) uint64 {
+	f.client.Put("shots/scene", "old")
+	version := f.getState().Head.Version
+	f.client.Put("shots/scene", "new")
+	f.loseFile("shots/scene")
+	f.Clock.Advance(delay)
+	f.applyChange(history.Change{Kind: history.ChangeRenamePrefix, Source: "shots/", Path: "final/"})
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "final/scene", Path: "final/take"})
+	return version
+}
+
+func TestRenameOfALostFileReleasesNoEarlierVersion(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"before the expiry": 0, "after the expiry": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, time.Second)
+			version := f.renameLostFile(delay)
+			f.requireFragmentCount(5*time.Minute, 2)
+			f.requireEarlierContent("shots/scene", version, "old")
+
+			f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final/take"})
+			f.requireFragmentCount(2*time.Minute, 0)
+		})
+	}
+}
+
+func TestRenamedLostFileBlocksUntilTheTimeout(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.Collection.Timeouts.LostFile = time.Hour
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.Clock.Advance(time.Minute)
+	f.renameLostFile(0)
+	f.requireFragmentCount(59*time.Minute, 2)
+	f.requireFragmentCount(3*time.Minute, 1)
+}
+
+func TestRenameOfAReadableFileDelaysNoPrune(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.KillNodes(8, 9, 10)
+	f.overwriteFile("draft", 2)
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+	version := f.getState().Head.Version
+	f.Clock.Advance(time.Minute)
+	require.GreaterOrEqual(t, f.getState().Horizon, version)
+}
