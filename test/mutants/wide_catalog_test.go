@@ -6,6 +6,8 @@ const extraFragmentsTest = "TestExtraFragmentsDoNotOutliveTheCommit"
 
 var fastQuorumEight = []edit{
 	{witnessesFile, "fastQuorum = cluster.MemberCount", "fastQuorum = minFastQuorum"}, {chainFile, " || absent != 0", ""},
+	{"replication/coordinator/send.go", "absent == 0 &&", "absent.Count() <= fastPathSpareCount &&"},
+	{"testing/sim/observer.go", "fastQuorum = cluster.MemberCount", "fastQuorum = 8"},
 }
 
 var _ = registerMutants([]mutant{

@@ -40,6 +40,7 @@ func TestWriteDuringARecoveryFollowsTheAcknowledgedKeptBatches(t *testing.T) {
 	require.EqualValues(t, 2, second.GetKnownVersion())
 	second.advanceClock(time.Millisecond)
 	later := second.put("x", "second")
+	second.advanceClock(time.Millisecond)
 	second.run(allMembers)
 	later.requireApplied()
 }
