@@ -23,9 +23,9 @@ type baseHolder struct {
 	movedSource, movedTarget string
 }
 
-func readBaseHolder(p process) *baseHolder {
+func makeBaseHolder(p process, relatives []relative) *baseHolder {
 	identify := func(id int) process { return process{id: id, instance: findInstance(id), userID: p.userID} }
-	holder, relatives := &baseHolder{process: p, lineage: []process{p}, sessionDepth: 1}, readLineage(p.id)
+	holder := &baseHolder{process: p, lineage: []process{p}, sessionDepth: 1}
 	for i, found := range relatives {
 		if i == 0 {
 			holder.session = identify(found.SessionID)

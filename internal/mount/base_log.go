@@ -88,14 +88,21 @@ func (t *baseTable) loadLog(config *Config, id cluster.AllocationID) {
 
 // closeLog runs when the mount stops. It deletes a log that no process can use.
 func (t *baseTable) closeLog() {
-	if t.log == nil {
+	l := t.log
+	if t.log = nil; l == nil {
 		return
 	}
-	if t.sweepBases(); t.baseCount == 0 && len(t.evictedVersions) == 0 {
-		_ = os.Remove(t.log.path) // The next mount can read it too.
+	if t.sweepBases(); t.baseCount == 0 && len(t.evictedVersions) == 0 && !l.isReplaced() {
+		_ = os.Remove(l.path) // The next mount can read it too.
 	}
-	t.log.closeFile()
-	t.log = nil
+	l.closeFile()
+}
+
+// isReplaced reports whether the next mount of the directory has started, which it may before this process ends.
+func (l *baseLog) isReplaced() bool {
+	own, ownErr := l.file.Stat()
+	named, err := os.Stat(l.path)
+	return ownErr == nil && err == nil && !os.SameFile(own, named)
 }
 
 func takeRecord(records *[]byte, value codec.Value) (isComplete bool) {
@@ -132,6 +139,11 @@ func (l *baseLog) needsRewrite(baseCount int) bool {
 
 func (l *baseLog) rewriteLog(t *baseTable) {
 	if l == nil {
+		return
+	}
+	if l.isReplaced() {
+		l.closeFile()
+		t.log = nil
 		return
 	}
 	_ = os.MkdirAll(filepath.Dir(l.path), 0o700) // The creation reports its failure.

@@ -30,6 +30,7 @@ type baseTable struct {
 	// The table is swept once it has sweptCount bases and holders.
 	baseCount, maxCount, sweptCount int
 	log                             *baseLog
+	threads                         *threadTable
 }
 
 type pathKey struct {
@@ -42,10 +43,10 @@ type evictedKey struct {
 	isSession bool
 }
 
-func makeBaseTable() baseTable {
+func makeBaseTable(threads *threadTable) baseTable {
 	return baseTable{
 		directories: map[string]map[uint64][]base{}, holders: map[process]*baseHolder{}, evictedVersions: map[evictedKey]uint64{},
-		maxCount: maxBaseCount, sweptCount: minSweptCount,
+		maxCount: maxBaseCount, sweptCount: minSweptCount, threads: threads,
 	}
 }
 
@@ -60,7 +61,7 @@ func (t *baseTable) getHolder(p process) *baseHolder { return t.getHolderAt(p, m
 func (t *baseTable) getHolderAt(p process, version uint64) *baseHolder {
 	holder := t.holders[p]
 	if holder == nil {
-		holder = readBaseHolder(p)
+		holder = makeBaseHolder(p, t.threads.findLineage(p))
 		holder.minVersion, t.holders[p] = version, holder
 	}
 	holder.minVersion = min(holder.minVersion, version)

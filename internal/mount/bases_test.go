@@ -18,6 +18,8 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
 
+func makeTestTable() baseTable { return makeBaseTable(&threadTable{threads: map[uint32]*thread{}}) }
+
 func makeStoredEntry(version uint64) *entry {
 	return &entry{stamp: stamp{1, version}, version: version, fileVersion: version}
 }
@@ -37,7 +39,7 @@ func identifyProcess(id int) process { return process{id: id, instance: findInst
 
 func TestScanOfAllFilesDoesNotEvictAnEditorsBase(t *testing.T) {
 	editor, scanner := identifyProcess(os.Getpid()), identifyProcess(os.Getppid())
-	table, loaded, saved := makeBaseTable(), makeStoredEntry(2), makeStoredEntry(3)
+	table, loaded, saved := makeTestTable(), makeStoredEntry(2), makeStoredEntry(3)
 	table.maxCount = 2 * minSweptCount
 	table.recordRead("shot/cut.edl", editor, loaded)
 	for index := range 2 * table.maxCount {
@@ -57,7 +59,7 @@ func TestScanOfAllFilesDoesNotEvictAnEditorsBase(t *testing.T) {
 }
 
 func TestSaveAdvancesOnlyItsUsersProcesses(t *testing.T) {
-	table, shell, loaded, saved := makeBaseTable(), identifyProcess(os.Getpid()), makeStoredEntry(2), makeStoredEntry(3)
+	table, shell, loaded, saved := makeTestTable(), identifyProcess(os.Getpid()), makeStoredEntry(2), makeStoredEntry(3)
 	editor, colleague := addProcess(&table, 0, shell), addProcess(&table, 1000, shell)
 	child := addProcess(&table, 0, shell, editor)
 	table.recordRead("file", editor, loaded)
@@ -70,7 +72,7 @@ func TestSaveAdvancesOnlyItsUsersProcesses(t *testing.T) {
 }
 
 func TestSweepKeepsTheOldestReadOfARunningShell(t *testing.T) {
-	table, shell, endedShell := makeBaseTable(), identifyProcess(os.Getpid()), process{id: math.MaxInt32, instance: 1}
+	table, shell, endedShell := makeTestTable(), identifyProcess(os.Getpid()), process{id: math.MaxInt32, instance: 1}
 	for version := range uint64(100) {
 		table.recordRead("file", addProcess(&table, 0, endedShell), makeStoredEntry(version+1))
 		table.recordRead("file", addProcess(&table, 0, shell), makeStoredEntry(version+2))
@@ -82,7 +84,7 @@ func TestSweepKeepsTheOldestReadOfARunningShell(t *testing.T) {
 
 func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
 	config, editor := &Config{CacheDirectory: t.TempDir(), Directory: "/mnt", Logger: slog.Default()}, identifyProcess(os.Getpid())
-	table := makeBaseTable()
+	table := makeTestTable()
 	table.loadLog(config, cluster.AllocationID{})
 	defer table.closeLog()
 	table.recordRead("loaded", editor, makeStoredEntry(2))
@@ -92,7 +94,7 @@ func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
 	require.NoError(t, err)
 	for length := range records {
 		require.NoError(t, os.WriteFile(table.log.path, records[:length], 0o600))
-		restored := makeBaseTable()
+		restored := makeTestTable()
 		restored.loadLog(config, cluster.AllocationID{})
 		restored.log.closeFile()
 		require.Zero(t, restored.findOwnBase("last", editor))
@@ -101,6 +103,20 @@ func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
 			require.Equal(t, table.getBases("temporary"), restored.getBases("temporary"))
 		}
 	}
+}
+
+// TestStoppingMountKeepsTheLogOfItsSuccessor mounts a directory again while the previous process still finishes its saves.
+func TestStoppingMountKeepsTheLogOfItsSuccessor(t *testing.T) {
+	config, editor := &Config{CacheDirectory: t.TempDir(), Directory: "/mnt", Logger: slog.Default()}, identifyProcess(os.Getpid())
+	stopping, successor, restored := makeTestTable(), makeTestTable(), makeTestTable()
+	stopping.loadLog(config, cluster.AllocationID{})
+	successor.loadLog(config, cluster.AllocationID{})
+	defer successor.closeLog()
+	stopping.closeLog()
+	successor.recordRead("file", editor, makeStoredEntry(2))
+	restored.loadLog(config, cluster.AllocationID{})
+	defer restored.closeLog()
+	require.Equal(t, stamp{1, 2}, restored.findOwnBase("file", editor))
 }
 
 func TestHiddenThreadIsIdentified(t *testing.T) {

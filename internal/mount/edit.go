@@ -122,6 +122,9 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 			// The handles of a node share its pages and its size, so this one cannot have an edit of its own.
 			err, h.isRefused = errConflict, true
 			go f.reportConflict(n.volume, n.getPath(), "")
+		case !change.isAppend && !isCoordinated && n.edit.owner != nil && n.edit.owner.opener.userID != h.opener.userID:
+			// The other user has only truncated the file. Its close must not publish a part of this user's save.
+			clear(n.edit.writers)
 		}
 	})
 	if err != nil {

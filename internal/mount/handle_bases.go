@@ -106,11 +106,11 @@ func (f *fileSystem) advanceHandles(n *node, e *edit, previous stamp) {
 	var hasSupersededReader bool
 	for _, h := range n.handles {
 		switch {
-		case h.changedEdit == e && !e.isAppend:
-			h.base, h.isUnread, h.isSuperseded = n.entry.stamp, false, false
 		case h.opener.userID != e.saver.userID:
 			h.isUnread, h.isSuperseded = h.isReadable && h.isWritable, h.isSuperseded || h.base == previous
 			hasSupersededReader = hasSupersededReader || h.isUnread
+		case h.changedEdit == e && !e.isAppend:
+			h.base, h.isUnread, h.isSuperseded = n.entry.stamp, false, false
 		case h.base == previous:
 			// A user's handles share their writes.
 			h.base = n.entry.stamp

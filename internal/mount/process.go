@@ -58,6 +58,9 @@ type thread struct {
 	refusedOpcode uint32
 	// callCount is the number of requests that cannot be a part of a write.
 	callCount uint64
+	// lineage is set in the first thread of a process, which then had lineageInstance.
+	lineage         []relative
+	lineageInstance uint64
 }
 
 // threadTable is safe for concurrent use.
@@ -96,10 +99,26 @@ func (t *threadTable) findProcess(header *fuse.InHeader) (found process) {
 	if !isCurrent {
 		found.id, _ = strconv.Atoi(findStatusField(readThreadStatus(header.Pid), "Tgid"))
 		found.instance = findInstance(found.id)
+		t.findLineage(found)
 		t.updateThread(header.Pid, func(sender *thread) { sender.process, sender.resolvedAt = found, time.Now() })
 	}
 	found.userID = header.Uid
 	return found
+}
+
+// findLineage reads the lineage of p once. findProcess does that before the mutex of the file system is taken:
+// whoever reads the status of an exiting process may have to end its mappings, and then waits for this mount to take their pages.
+func (t *threadTable) findLineage(p process) (lineage []relative) {
+	t.updateThread(uint32(p.id), func(first *thread) {
+		if first.lineageInstance == p.instance {
+			lineage = first.lineage
+		}
+	})
+	if lineage == nil {
+		lineage = readLineage(p.id)
+		t.updateThread(uint32(p.id), func(first *thread) { first.lineage, first.lineageInstance = lineage, p.instance })
+	}
+	return lineage
 }
 
 // hasInterruptingSignal is also true if the thread cannot be inspected.

@@ -94,7 +94,7 @@ func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, i
 	return &volume{
 		Store:  content.Store{Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache},
 		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{},
-		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: makeBaseTable(),
+		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: makeBaseTable(&f.threads),
 		inodeOwnerIDs: map[uint64]uint64{}, directoryTimes: directoryTimes{changes: map[uint64]nameChange{}, startedAt: f.startedAt},
 		shownIDs: map[uint64]shownID{}, lateSaves: map[*fileHandle]time.Time{},
 	}

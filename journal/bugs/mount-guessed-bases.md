@@ -28,6 +28,7 @@ The table had one entry for each path, with flags that described the whole mount
 - **Backups.** A rename gives a base at the target, which an editor needs for a renamed document. It ends when that process saves the source path again.
   A handle that is still unread when its process creates `NAME~` advances nothing. Any longer name would not do: programs also filter a file into `NAME.tmp`.
 - **Lost evidence.** Each change is appended to a log in the cache directory, without a sync. A base is discarded once no process can use it.
+  At first a stopping mount rewrote the log, and so replaced that of a mount which had already taken its directory.
   Beyond the limit, the table keeps the lowest version that the evicted process has read, and refuses it any file that has changed since.
 - **Hidden processes** are identified through a pidfd.
 

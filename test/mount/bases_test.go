@@ -292,3 +292,16 @@ func testSaveByAnotherUser(t *testing.T, f *fixture) {
 	f.RequireFile("file", []byte("theirs"))
 	require.Equal(t, []string{"ours"}, f.second.readConflictCopies())
 }
+
+// testTruncationByAnotherUser lets a whole save of another user follow the truncation with which ours begins.
+func testTruncationByAnotherUser(t *testing.T, f *fixture) {
+	requirePrograms(t, "setpriv")
+	m := f.startSharedMount()
+	f.PutFile("file", []byte("original"))
+	file := m.openFile("file", os.O_WRONLY)
+	require.NoError(t, file.Truncate(0))
+	m.requireScript("printf theirs | " + asOtherUser + "dd of=file conv=notrunc")
+	writeText(t, file, "ours")
+	require.ErrorIs(t, file.Close(), syscall.ESTALE)
+	f.RequireFile("file", []byte("theirs"))
+}

@@ -29,6 +29,7 @@ func TestPrivilegedSetups(t *testing.T) {
 		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba, "EvictedAllocation": testEvictedAllocation,
 		"EditOfOneUser": testEditOfOneUser, "SaveByAnotherUser": testSaveByAnotherUser,
 		"AbortedConnection": testAbortedConnection, "UnmountBeforeRelease": testUnmountBeforeRelease,
+		"TruncationByAnotherUser": testTruncationByAnotherUser,
 	})
 }
 
