@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -54,22 +53,41 @@ func (h *Handle) runResolved(ctx context.Context, access api.Access, action func
 }
 
 const (
-	// namingTimeout bounds the wait for a write quorum. The members also copy the name from the controllers, within seconds.
-	namingTimeout = time.Second
-	// firstNamingTimeout bounds the wait for any member.
-	firstNamingTimeout  = 4 * time.Second
+	// namingTimeout bounds the wait for members that are down or refuse, as they do while they wait for a hung controller.
+	namingTimeout = 4 * time.Second
+	// slowNamingTimeout bounds the wait for members that are up, and have yet to answer.
+	slowNamingTimeout   = 20 * time.Second
 	namingRetryInterval = 100 * time.Millisecond
 )
 
-// errNameNotStored is no success, because a loss of the controllers' disks would take the allocation with it.
-var errNameNotStored = fmt.Errorf("%w: the controllers have created the allocation, but no node has its name", wire.ErrOutcomeUnknown)
+// errNameNotStored is no success, because a recovery of the controllers could then end without a member that has the name.
+var errNameNotStored = fmt.Errorf("%w: the controllers have created the allocation, but fewer than %d members have its name",
+	wire.ErrOutcomeUnknown, cluster.WriteQuorum)
 
-// SendNameToMembers returns once a write quorum has stored the name, or cannot. It fails if no member has.
+// SendNameToMembers returns once a write quorum has stored the name.
 func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) error {
-	return repeatNaming(ctx, func(ctx context.Context) error { return e.sendNameOnce(ctx, entry) })
+	request := &wire.NameAllocation{
+		Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli(), PredecessorSerial: entry.PredecessorSerial,
+	}
+	if e.control.LoadGroupOf(ctx, entry.ID) != nil {
+		return errNameNotStored
+	}
+	return collectNameHolders(ctx, func(slot cluster.Slot, done func(error)) (isUp func() bool) {
+		group := e.control.GetGroup(entry.ID.Group)
+		if group == nil {
+			done(errNameNotStored)
+			return nil
+		}
+		id, reply := group.Members[slot].Node, new(wire.StatusReply)
+		e.nodes.Call(id, wire.ClassForeground, request, reply, func(err error) { done(wire.GetReplyError(reply.Status, err)) })
+		return func() bool {
+			node := e.control.GetMap().Nodes[id]
+			return node != nil && node.Up
+		}
+	})
 }
 
-// ConfirmName precedes the answer that an allocation exists, because its creation may have ended before any member had the name.
+// ConfirmName precedes the answer that an allocation exists, because its creation may have ended before enough members had the name.
 func (e *Engine) ConfirmName(ctx context.Context, name string) error {
 	entry, err := e.ResolveName(ctx, name)
 	switch {
@@ -82,51 +100,51 @@ func (e *Engine) ConfirmName(ctx context.Context, name string) error {
 	}
 }
 
-// repeatNaming calls send until it succeeds, for up to firstNamingTimeout. Members refuse while they wait for a hung controller.
-func repeatNaming(ctx context.Context, send func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, firstNamingTimeout)
-	defer cancel()
-	err := send(ctx)
-	for err != nil && wait.Sleep(ctx, namingRetryInterval) {
-		err = send(ctx)
-	}
-	return err
-}
+// nameSender sends the name to one slot, and calls done once. isUp may be nil, and says whether the answer is worth a longer wait.
+type nameSender func(slot cluster.Slot, done func(error)) (isUp func() bool)
 
-func (e *Engine) sendNameOnce(ctx context.Context, entry api.Allocation) error {
-	if e.control.LoadGroupOf(ctx, entry.ID) != nil {
-		return errNameNotStored
+// collectNameHolders repeats each slot's request on its own, so that a silent member delays no other.
+func collectNameHolders(ctx context.Context, send nameSender) error {
+	type answer struct {
+		slot cluster.Slot
+		err  error
 	}
-	group := e.control.GetGroup(entry.ID.Group)
-	if group == nil {
-		return errNameNotStored
-	}
-	request := &wire.NameAllocation{
-		Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli(), PredecessorSerial: entry.PredecessorSerial,
-	}
-	results := make(chan error, cluster.MemberCount)
-	for _, member := range group.Members {
-		reply := new(wire.StatusReply)
-		e.nodes.Call(member.Node, wire.ClassForeground, request, reply, func(err error) {
-			results <- wire.GetReplyError(reply.Status, err)
-		})
-	}
-	failure := errNameNotStored
-	var quorumTimeout <-chan time.Time
-	for answerCount, storedCount := 0, 0; answerCount < cluster.MemberCount && storedCount < cluster.WriteQuorum; answerCount++ {
+	ctx, cancel := context.WithTimeout(ctx, slowNamingTimeout)
+	defer cancel()
+	startTime, ticker := time.Now(), time.NewTicker(namingRetryInterval)
+	defer ticker.Stop()
+	// Each slot has at most one request, so done never blocks.
+	answers, pending, isStored := make(chan answer, cluster.MemberCount), map[cluster.Slot]func() bool{}, map[cluster.Slot]bool{}
+	for isRetryDue := true; len(isStored) < cluster.WriteQuorum; {
+		isLate := time.Since(startTime) >= namingTimeout
+		for slot := range cluster.Slot(cluster.MemberCount) {
+			if _, isPending := pending[slot]; isRetryDue && !isPending && !isStored[slot] && !isLate {
+				pending[slot] = send(slot, func(err error) { answers <- answer{slot, err} })
+			}
+		}
+		if isLate && len(isStored)+countUpMembers(pending) < cluster.WriteQuorum {
+			return errNameNotStored
+		}
 		select {
-		case err := <-results:
-			if err != nil {
-				continue
+		case received := <-answers:
+			if delete(pending, received.slot); received.err == nil {
+				isStored[received.slot] = true
 			}
-			if storedCount++; storedCount == 1 {
-				failure, quorumTimeout = nil, time.After(namingTimeout)
-			}
-		case <-quorumTimeout:
-			return nil
+			isRetryDue = false
+		case <-ticker.C:
+			isRetryDue = true
 		case <-ctx.Done():
-			return failure
+			return errNameNotStored
 		}
 	}
-	return failure
+	return nil
+}
+
+func countUpMembers(pending map[cluster.Slot]func() bool) (count int) {
+	for _, isUp := range pending {
+		if isUp != nil && isUp() {
+			count++
+		}
+	}
+	return count
 }

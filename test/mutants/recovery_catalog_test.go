@@ -7,6 +7,7 @@ const (
 	controllerRecoveryFile = "controlplane/recovery/confirmation.go"
 	groupConfirmationFile  = "controlplane/recovery/confirmation.go"
 	recoveryQuorumFile     = "controlplane/recovery/quorum.go"
+	recordersFile          = "controlplane/recovery/recorders.go"
 	phaseFile              = "controlplane/recovery/phase.go"
 	verdictFile            = "controlplane/recovery/verdicts.go"
 	verificationFile       = "controlplane/recovery/verification.go"
@@ -14,6 +15,7 @@ const (
 
 	oldControllerTest     = "internal/controlplane/server.TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes"
 	recoverySchedulesTest = "test/model/controllers.TestRecoverySchedules"
+	hiddenChangeTest      = "test/model/controllers.TestTwoOldDisksHideNoAcknowledgedChange"
 	lineageTest           = "internal/controlplane/recovery.TestGroupOfAnotherLineageNeitherReplacesNorLosesData"
 	oldNodeDiskTest       = "internal/controlplane/server.TestOldNodeDiskWaitsForItsPeersAndThenRejoins"
 	confirmationTest      = "internal/controlplane/server.TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch"
@@ -64,10 +66,19 @@ var _ = registerMutants([]mutant{
 	{"any-claimant-keeps-the-name", "internal/controlplane/recovery.TestNoClockDecidesBetweenUnrelatedHoldersOfAName", []edit{
 		{"controlplane/recovery/catalog.go", "len(latest) == 1", "len(latest) >= 1"},
 	}},
-	{"old-disk-hides-a-group", "internal/controlplane/server.TestNoGroupIsAcknowledgedThatOneOldDiskCouldHide", []edit{
-		{recoveryQuorumFile, "CountToleratedUnreportedNodes(s) + 2", "CountToleratedUnreportedNodes(s) + 1"},
+	{"old-disks-hide-a-change", hiddenChangeTest, []edit{{recordersFile, "maxForgetfulRecorders = 2", "maxForgetfulRecorders = 1"}}},
+	{"revocation-with-few-recorders", hiddenChangeTest, []edit{
+		{recordersFile, "countRecorders(s, countExpectedNodes(s), maxForgetfulRecorders)", "CountRequiredRecorders(s)"},
 	}},
-	{"read-quorum-unreported", "internal/controlplane/server.TestNameIsNotDeniedWhileAReadQuorumIsUnreported", []edit{
+	{"pause-with-few-recorders", hiddenChangeTest, []edit{{recordersFile, "UnreportedNodes(s), 0)", "UnreportedNodes(s), -1)"}}},
+	{"creation-without-recorders", hiddenChangeTest, []edit{{recordersFile, "count > cluster.WriteQuorum", "false"}}},
+	{"name-in-a-known-group-without-recorders", "internal/controlplane/server.TestChangeOfANameInAKnownGroupNeedsRecorders", []edit{
+		{"controlplane/server/catalog.go", "allocation, c.syncCatalog(ctx)", "allocation, c.syncGroup(ctx, allocation.ID.Group)"},
+	}},
+	{"name-on-few-members", "internal/engine.TestNamingNeedsAWriteQuorum", []edit{
+		{"engine/names.go", "len(isStored) < cluster.WriteQuorum", "len(isStored) < cluster.DataCount"},
+	}},
+	{"read-quorum-unreported", "internal/controlplane/server.TestStateIsIncompleteWhileAReadQuorumIsUnreported", []edit{
 		{recoveryQuorumFile, "cluster.DataCount - 1", "cluster.DataCount"},
 	}},
 	{"recovery-quorum-is-six", "internal/controlplane/server.TestRecoveryConfirmsNothingWhileAReadQuorumIsUnreported", []edit{

@@ -11,7 +11,7 @@ import (
 
 // CreateAllocation returns the existing allocation for a repeated request.
 func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (api.Allocation, error) {
-	if err := recovery.AssumeAbsence.CheckTransaction(t); err != nil {
+	if err := recovery.AssignName.CheckTransaction(t); err != nil {
 		return api.Allocation{}, err
 	}
 	if existing := t.Allocations.Get(request.Name); existing != nil {
@@ -26,6 +26,13 @@ func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (ap
 	groupID, formed, err := t.GetPlanner().PlaceAllocation()
 	if err != nil {
 		return api.Allocation{}, api.NewError(api.ErrTooFewNodes, "%v, and %d have registered", err, len(t.Base.Nodes))
+	}
+	// The record of an unreported group may be outdated. The caller repeats the request, and the planner avoids nodes that are down.
+	if formed == nil {
+		if err := recovery.CheckEpochMayRise(t, t.Groups.Get(groupID)); err != nil {
+			t.GetPlanner().RemoveAllocation(groupID)
+			return api.Allocation{}, err
+		}
 	}
 	allocation := api.Allocation{
 		Name: request.Name, CreatedAt: t.Now, PredecessorSerial: t.FindPredecessorSerial(request.Name),
@@ -66,9 +73,9 @@ func DeleteAllocation(t *state.Transaction, id cluster.AllocationID) {
 	replaceGroupIfLost(t, id.Group)
 }
 
-// checkGroupRecorders precedes a creation, which syncGroup could not undo.
+// checkGroupRecorders precedes a creation, which a lack of recorders could not undo.
 func checkGroupRecorders(s *state.State) error {
-	upCount, requiredCount := 0, recovery.CountGroupRecorders(s)
+	upCount, requiredCount := 0, recovery.CountCatalogRecorders(s)
 	for _, node := range s.Nodes {
 		if node.Up {
 			upCount++

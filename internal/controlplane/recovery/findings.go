@@ -55,9 +55,13 @@ func listVerificationFindings(s *state.State) []api.Finding {
 	case !isVerified(s):
 		finding.Description = fmt.Sprintf("they have started, and wait for %d nodes to verify that their state is current",
 			CountRequiredVerifiers(s))
+	case GetPhase(s) == PhaseUnreportedGroups:
+		finding.Severity = api.HealthDegraded
+		finding.Description = "5 members of one group have not called with their disks since the controllers started; " +
+			"no backup can be taken, and no new node can join"
 	case s.Header.IsIncomplete:
 		finding.Severity = api.HealthDegraded
-		finding.Description = "too many nodes, or 5 members of one group, have not called with their disks since the controllers started; " +
+		finding.Description = "too many nodes have not called with their disks since the controllers started; " +
 			"allocations cannot be created or listed, no backup can be taken, and no new node can join"
 	default:
 		return nil

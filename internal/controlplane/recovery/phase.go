@@ -16,8 +16,10 @@ const (
 	PhaseCollecting
 	// PhaseIncomplete is PhaseCollecting for a state that no node has contradicted.
 	PhaseIncomplete
-	// PhaseConfirming means that the state has every group, and that some wait for their members.
+	// PhaseConfirming means that a recovery has every group, and that some wait for their members.
 	PhaseConfirming
+	// PhaseUnreportedGroups is PhaseConfirming for a state that no node has contradicted, and that therefore has every name.
+	PhaseUnreportedGroups
 	// PhaseNew has too few nodes for an allocation. Controllers that have lost everything look the same, until a node with data calls.
 	// Those nodes may know the admin key of the controllers' secrets as revoked: see provisional_keys.go.
 	PhaseNew
@@ -47,11 +49,16 @@ const (
 	RaiseVersion
 	// ChangeGrants changes a key's grants. A recovery keeps one whole record, so the state must have the latest.
 	ChangeGrants
+	// AssignName creates an allocation, and a group for it if necessary.
+	AssignName
 	// PauseRepair pauses or resumes repair. A recovery keeps that, so the caller must be known not to be revoked.
 	PauseRepair
 	// DenyKey answers that an access key without any record does not exist, also by omitting it from a listing.
 	DenyKey
 )
+
+// confirmingOperations rely on having heard one of the CountRequiredRecorders of each change, or on less.
+const confirmingOperations = UseKeys | PauseRepair | DenyKey | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk | ChangeGrants
 
 // phases has the operations that each phase permits, and the cause of its refusals.
 var phases = [...]struct {
@@ -65,11 +72,15 @@ var phases = [...]struct {
 		"the nodes that have not called since the controllers started may have further allocations",
 	},
 	PhaseConfirming: {
-		UseKeys | PauseRepair | DenyKey | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk | ChangeGrants,
+		confirmingOperations,
 		"the controllers have heard too few members of some group, which may have further allocations",
 	},
+	PhaseUnreportedGroups: {
+		confirmingOperations | DenyName | AssignName,
+		"too few members of some group have called since the controllers started, and it may have moved to other nodes",
+	},
 	PhaseNew: {
-		UseKeys | UseGroups | ReplaceCertificate | ReplaceDisk | AssumeAbsence | ChangeGrants,
+		UseKeys | UseGroups | ReplaceCertificate | ReplaceDisk | AssumeAbsence | ChangeGrants | AssignName,
 		"too few nodes have registered with the controllers, and an allocation needs 10",
 	},
 	PhaseCurrent: {permitted: ^Operation(0)},
@@ -88,8 +99,10 @@ func GetPhase(s *state.State) Phase {
 		return PhaseCollecting
 	case h.IsIncomplete && !h.HasAllGroups:
 		return PhaseIncomplete
-	case h.IsIncomplete || h.Recovery.IsActive:
+	case h.Recovery.IsActive:
 		return PhaseConfirming
+	case h.IsIncomplete:
+		return PhaseUnreportedGroups
 	case len(s.Nodes) == 0 || precedesFirstGroup(s):
 		return PhaseNew
 	default:

@@ -16,8 +16,6 @@ const (
 	// MaxUnreportedNodes cannot serve a read by themselves. So a heard node knows of everything that is still readable, however many
 	// of the other disks are lost or old.
 	MaxUnreportedNodes = cluster.DataCount - 1
-	// unreportedNodeDivisor gives the share of a large cluster that a verification may leave unreported.
-	unreportedNodeDivisor = 4
 	// maxIDLeap leaves 32 bits room for over 1,000 leaps.
 	maxIDLeap = 2_000_000
 )
@@ -53,30 +51,6 @@ func countLostUnlistedNodes(s *state.State) (count int) {
 
 func countLostNodes(s *state.State) int {
 	return s.Header.LostNodes.RemovedCount + countLostUnlistedNodes(s)
-}
-
-// CountRequiredVerifiers returns how many nodes it takes to verify the state, or to know its revocations.
-func CountRequiredVerifiers(s *state.State) int { return min(cluster.DataCount, countExpectedNodes(s)) }
-
-// CountToleratedUnreportedNodes returns the most nodes that a verification may leave unreported, if it has heard each group.
-func CountToleratedUnreportedNodes(s *state.State) int {
-	return max(cluster.WriteQuorum-1, countExpectedNodes(s)/unreportedNodeDivisor)
-}
-
-// CountRequiredRecorders returns how many nodes must store a change, so that one of them is heard before ChangeGrants is permitted.
-// In a small cluster, a majority includes one of the verifiers.
-func CountRequiredRecorders(s *state.State) int {
-	nodeCount := countExpectedNodes(s)
-	return min(CountToleratedUnreportedNodes(s)+1, nodeCount/2+1, nodeCount)
-}
-
-// CountGroupRecorders returns how many nodes must store a new group, so that a verification hears two, of which one may have
-// an old disk. It is 0 if too few nodes exist for more than MaxUnreportedNodes to be unreported: a write quorum then suffices.
-func CountGroupRecorders(s *state.State) int {
-	if countExpectedNodes(s)-CountRequiredVerifiers(s) <= MaxUnreportedNodes {
-		return 0
-	}
-	return CountToleratedUnreportedNodes(s) + 2
 }
 
 // isLatestDisk reports whether the state knows of no disk that the node has registered after that of diskID.

@@ -12,8 +12,8 @@ import (
 
 // After a start of the controllers, nothing is issued or answered that a lost change could contradict. Nodes lift that in two steps.
 // The state is verified once DataCount of them have not contradicted it: processes can then register, and known names resolve.
-// It is complete once the nodes that have not submitted their records cannot be the only ones to know of an acknowledged write. Only
-// then does it deny a name or issue an ID. A position alone would not do: a new name reaches its members before any map with it.
+// It denies a name once the nodes that have not submitted their records cannot be the only ones to know of a creation.
+// It is complete once they cannot be the only ones to know of any acknowledged write, or of the epoch that decided it.
 
 // maxEmptyVerifiers bounds the verifiers without a position, which cannot contradict any state. Some count, so that
 // nodes with lost disks can join where fewer than DataCount others are left.
@@ -126,7 +126,7 @@ func (v *Verifiers) verifiesState(s *state.State) bool {
 	return isVerified(s) || min(callerCount, positionCount+maxEmptyVerifiers) >= CountRequiredVerifiers(s)
 }
 
-// evaluateCompleteness also reports whether a heard node has recorded each group that has an acknowledged write.
+// evaluateCompleteness also reports whether a heard node has recorded each acknowledged creation of a group or a name.
 func (v *Verifiers) evaluateCompleteness(s *state.State) (isComplete, hasAllGroups bool) {
 	if !NeedsVerifiers(s) {
 		return true, true

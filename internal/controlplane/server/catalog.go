@@ -27,7 +27,7 @@ func (c *controller) createAllocation(ctx context.Context, _ caller, request *ap
 	if err != nil {
 		return nil, err
 	}
-	return allocation, c.syncGroup(ctx, allocation.ID.Group)
+	return allocation, c.syncCatalog(ctx)
 }
 
 // checkNodeIsInGroup limits a node to the catalog of its own groups. It permits any other kind of caller.
@@ -39,7 +39,7 @@ func checkNodeIsInGroup(s *state.State, from caller, id cluster.GroupID) error {
 }
 
 func (c *controller) deleteAllocation(ctx context.Context, from caller, id *cluster.AllocationID) (*api.Empty, error) {
-	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
+	err := c.writer.Write(ctx, func(t *state.Transaction) error {
 		if err := checkNodeIsInGroup(t.Base, from, id.Group); err != nil {
 			return err
 		}
@@ -49,6 +49,11 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 		membership.DeleteAllocation(t, *id)
 		return nil
 	})
+	// A node only completes a deletion that no client was told of.
+	if err == nil && from.kind != nodes {
+		err = c.syncCatalog(ctx)
+	}
+	return &api.Empty{}, err
 }
 
 func (c *controller) resolveAllocation(_ context.Context, from caller, name *string) (*api.Allocation, error) {

@@ -50,16 +50,17 @@ func TestGrantChangesSurviveTwoRecoveriesFromOneImage(t *testing.T) {
 	require.ElementsMatch(t, []string{"film", "trailer"}, c.listGrantedNames(key))
 }
 
-// A change of the outdated record would replace the removal that only the absent nodes have, or be replaced by it.
+// A change of the outdated record would replace the grant that only the absent nodes have, or be replaced by it.
 func TestGrantsDoNotChangeWhileAllRecordersOfAChangeMayBeUnreported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.DataCount + cluster.WriteQuorum)
+	nodes := c.startNodes(cluster.DataCount + largeClusterRecorderCount)
 	outdated, recorders := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
-	key := c.createKeyForAllocations("film", "sequel")
+	key := c.createKeyForAllocations("sequel")
+	c.createAllocation("film")
 	rollBack := c.copyOnlyController()
 	closeNodes(outdated)
-	require.NoError(t, c.setGrant(key, "film", api.AccessNone))
+	require.NoError(t, c.setGrant(key, "film", api.AccessRead))
 	rollBack(recorders...)
 	waitForOutdated := c.restartNodes(outdated...)
 	// A scrub needs only that the caller's key is accepted.
@@ -68,16 +69,16 @@ func TestGrantsDoNotChangeWhileAllRecordersOfAChangeMayBeUnreported(t *testing.T
 	c.restartNodes(recorders...)()
 	waitForOutdated()
 	waitUntil(t, c.isCurrent)
-	require.ErrorIs(t, err, api.ErrUnavailable, "the key has grants on %v after two acknowledged removals", c.listGrantedNames(key))
+	require.ErrorIs(t, err, api.ErrUnavailable, "the key has grants on %v after two acknowledged changes", c.listGrantedNames(key))
 	require.NoError(t, c.setGrant(key, "sequel", api.AccessNone))
-	require.Empty(t, c.listGrantedNames(key))
+	require.Equal(t, []string{"film"}, c.listGrantedNames(key))
 }
 
 func TestRevocationThatTooFewNodesRecordAppliesAndIsNotAcknowledged(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes, key := c.startNodes(cluster.MemberCount), c.createKey(api.KeyOptions{})
-	closeNodes(nodes[:5])
+	closeNodes(nodes[:4])
 	require.ErrorIs(t, c.admin.RevokeKey(t.Context(), key.ID), api.ErrOutcomeUnknown)
 	require.ErrorIs(t, getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound)
 	c.restartNodes(nodes[0])()

@@ -96,7 +96,15 @@ func mergeGrants(t *state.Transaction, grants []api.Grant, updates map[string]ap
 }
 
 func (c *controller) updateGrants(ctx context.Context, _ caller, request *api.GrantUpdate) (*api.Key, error) {
-	return etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.Key, error) { return updateGrants(t, request) })
+	key, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.Key, error) { return updateGrants(t, request) })
+	if err != nil {
+		return nil, err
+	}
+	// Any earlier reduction counts, because the repetition of a request reduces nothing.
+	if key.ReductionCount > 0 {
+		return key, c.syncChange(ctx, recovery.CountRevocationRecorders)
+	}
+	return key, c.syncChange(ctx, recovery.CountRequiredRecorders)
 }
 
 func updateGrants(t *state.Transaction, request *api.GrantUpdate) (_ api.Key, err error) {

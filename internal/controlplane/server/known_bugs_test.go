@@ -2,8 +2,7 @@ package server
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,66 +50,24 @@ func TestKnownBugModifiedNodeRevokesAKey(t *testing.T) {
 	t.Skip("known bug: a recovery accepts one node's unsigned record of a revocation")
 }
 
-func TestKnownBugTwoOldDisksHideANewGroup(t *testing.T) {
+func TestKnownBugTwoOldDisksAndFiveAbsentMembersHideANewGroup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(12)
-	outdated, recorders := nodes[:4], nodes[4:]
-	for _, node := range outdated {
-		node.Close()
+	nodes := c.startNodes(3 + largeClusterRecorderCount)
+	images := map[*testNode]memoryDisk{}
+	for _, node := range nodes {
+		images[node] = node.disk.copyImage()
 	}
-	waitUntil(t, func() bool { return c.countNodesUp() == len(recorders) })
-	firstImage, secondImage := recorders[0].disk.copyImage(), recorders[1].disk.copyImage()
 	rollBack := c.copyOnlyController()
-	// A creation is acknowledged only once all 8 recorders have reconnected. A failed one may keep its name.
-	name, attemptCount := "", 0
-	waitUntil(t, func() bool {
-		name, attemptCount = fmt.Sprint("film-", attemptCount), attemptCount+1
-		return getError(c.admin.CreateAllocation(t.Context(), name)) == nil
-	})
-	rollBack(recorders...)
-	recorders[0].disk, recorders[1].disk = firstImage, secondImage
-	c.restartNodes(nodes[:cluster.DataCount]...)()
+	film := c.createAllocation("film")
+	members, others := splitMembers(nodes, c.fetchGroup(film.ID.Group))
+	rollBack(nodes...)
+	// Three members stand for those that were down at the creation, and two have old disks.
+	for _, member := range members[:5] {
+		member.disk = images[member]
+	}
+	c.restartNodes(slices.Concat(members[:5], others)...)()
 	waitUntil(t, c.isCurrent)
-	require.ErrorIs(t, getError(c.admin.ReloadAllocation(t.Context(), name)), api.ErrNotFound, "the bug no longer shows")
-	t.Skip("known bug: 4 outdated nodes and 2 old disks verify a state without a group that 8 nodes recorded")
-}
-
-func TestKnownBugSixOutdatedNodesVerifyARevokedKey(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes, key := c.startNodes(cluster.DataCount+cluster.WriteQuorum), c.createKey(api.KeyOptions{})
-	outdated, recorders := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
-	rollBack := c.copyOnlyController()
-	closeNodes(outdated)
-	waitUntil(t, func() bool { return c.admin.RevokeKey(t.Context(), key.ID) == nil })
-	rollBack(recorders...)
-	waitForOutdated := c.restartNodes(outdated...)
-	var err error
-	waitUntil(t, func() bool {
-		err = getError(c.admin.GetKey(t.Context(), key.ID))
-		return err == nil || errors.Is(err, api.ErrNotFound)
-	})
-	require.NoError(t, err, "the bug no longer shows")
-	c.connectKey(key, c.addresses...)
-	c.restartNodes(recorders...)()
-	waitForOutdated()
-	waitUntil(t, func() bool { return errors.Is(getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound) })
-	t.Skip("known bug: controllers with an old state accept a revoked key until a node with the revocation calls")
-}
-
-func TestKnownBugRecoveryUndoesAPauseThatFiveNodesRecorded(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.DataCount + 5)
-	outdated, recorders := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
-	rollBack := c.copyOnlyController()
-	closeNodes(outdated)
-	require.NoError(t, c.admin.SetRepairPaused(t.Context(), true))
-	rollBack(recorders...)
-	c.restartNodes(outdated...)()
-	waitUntil(t, c.isCurrent)
-	require.NoError(t, outdated[0].Refresh(t.Context()))
-	require.False(t, outdated[0].GetMap().Maintenance.IsRepairPaused, "the bug no longer shows")
-	t.Skip("known bug: a pause of repair is acknowledged although a recovery can end without any node that recorded it")
+	require.ErrorIs(t, getError(c.admin.ReloadAllocation(t.Context(), film.Name)), api.ErrNotFound, "the bug no longer shows")
+	t.Skip("known bug: a recovery ends without 5 nodes, which can be the only ones to know a group that 7 members have recorded")
 }

@@ -32,7 +32,7 @@ func TestNodeIsNotRemovedOnAStateThatMayLackItsGroups(t *testing.T) {
 func TestNodeIsNotRemovedOnAStateThatOnlyStaleNodesVerified(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.DataCount + cluster.WriteQuorum + 1)
+	nodes := c.startNodes(cluster.DataCount + largeClusterRecorderCount)
 	stale, current := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
 	for _, node := range stale {
 		node.Close()

@@ -79,5 +79,5 @@ func TestLargeClusterAdmitsAnEmptyDiskBesideAnUnreportedGroup(t *testing.T) {
 	empty := &testNode{name: others[0].name, directory: t.TempDir()}
 	c.restartNodes(empty)()
 	require.True(t, empty.LostState)
-	require.False(t, c.isCurrent())
+	require.False(t, c.allowsBackup())
 }

@@ -47,7 +47,7 @@ func (c *controller) adoptAllocation(ctx context.Context, _ caller, request *api
 	if err := api.ValidateAllocationName(request.Name); err != nil {
 		return nil, err
 	}
-	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
+	err := c.writer.Write(ctx, func(t *state.Transaction) error {
 		stored, holder := t.Allocations.Get(request.ProvisionalName), t.Allocations.Get(request.Name)
 		switch {
 		case holder != nil && api.MakeProvisionalName(holder.ID) == request.ProvisionalName:
@@ -64,4 +64,8 @@ func (c *controller) adoptAllocation(ctx context.Context, _ caller, request *api
 		t.RenameAllocation(&adopted, request.Name)
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.Empty{}, c.syncCatalog(ctx)
 }

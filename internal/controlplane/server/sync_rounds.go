@@ -24,9 +24,9 @@ import (
 const maxRecorderWait = 1200 * time.Millisecond
 
 type syncRounds struct {
-	// all waits for every running node, and quorum only for more than a verification leaves unreported.
-	all, quorum sharedRound
-	// syncedGroupID is a LastGroupID that such a quorum has synced.
+	// all waits for every running node, join for more than a verification leaves unreported, and catalog for CountCatalogRecorders.
+	all, join, catalog sharedRound
+	// syncedGroupID is a LastGroupID that a catalog round has synced.
 	syncedGroupID atomic.Uint32
 }
 
@@ -91,27 +91,26 @@ func (c *controller) newUnsyncedError(cause string) error {
 }
 
 // recorderRule says how many nodes must have synced a change before it is acknowledged. The change applies in either case.
-type recorderRule uint8
+type recorderRule func(*state.State) int
 
-const (
-	// anyRecorders is for removals and the resumption of repair, which must succeed while most nodes are down.
-	anyRecorders recorderRule = iota
-	// recorderQuorum requires recovery.CountRequiredRecorders.
-	recorderQuorum
-)
+// anyRecorders is for the drain and the removal of a node, which must succeed while most nodes are down.
+func anyRecorders(*state.State) int { return 0 }
 
 // syncChange returns once the running nodes have synced the state.
 func (c *controller) syncChange(ctx context.Context, rule recorderRule) error {
-	if err := c.waitForRecorders(etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes) + 1); err != nil {
+	requiredCount := etcdmember.ReadState(c.mirror, rule)
+	if err := c.waitForRecorders(max(requiredCount, etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes)+1)); err != nil {
 		return err
 	}
-	syncedCount := c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt)
-	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountRequiredRecorders)
-	if rule == recorderQuorum && syncedCount < requiredCount {
-		return c.newUnsyncedError(fmt.Sprintf(
-			"%d nodes have recorded it, expected %d; start more nodes, and repeat the command", syncedCount, requiredCount))
+	return c.checkRecorderCount(c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt), requiredCount)
+}
+
+func (c *controller) checkRecorderCount(syncedCount, requiredCount int) error {
+	if syncedCount >= requiredCount {
+		return nil
 	}
-	return nil
+	return c.newUnsyncedError(fmt.Sprintf(
+		"%d nodes have recorded it, expected %d; start or remove the nodes that are down, and repeat the command", syncedCount, requiredCount))
 }
 
 // addSyncRound follows a successful change with syncChange.
@@ -134,7 +133,7 @@ func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) err
 		return err
 	}
 	toleratedCount := etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes)
-	syncedCount := c.runSyncRound(ctx, &c.syncRounds.quorum, toleratedCount+1)
+	syncedCount := c.runSyncRound(ctx, &c.syncRounds.join, toleratedCount+1)
 	return etcdmember.ReadState(c.mirror, func(s *state.State) error {
 		absentCount := -syncedCount
 		for id := range s.Nodes {
@@ -151,19 +150,27 @@ func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) err
 	})
 }
 
-// syncGroup returns once every verification would hear a node that has seen a state with the group.
-func (c *controller) syncGroup(ctx context.Context, id cluster.GroupID) error {
-	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountGroupRecorders)
-	if uint32(id) <= c.syncRounds.syncedGroupID.Load() || requiredCount == 0 {
+// syncCatalog returns once every state that denies a name has heard a node which has seen the present allocations and groups.
+func (c *controller) syncCatalog(ctx context.Context) error {
+	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountCatalogRecorders)
+	if requiredCount == 0 {
 		return nil
 	}
 	if err := c.waitForRecorders(requiredCount); err != nil {
 		return err
 	}
 	lastID := etcdmember.ReadState(c.mirror, func(s *state.State) cluster.GroupID { return s.Header.LastGroupID })
-	if syncedCount := c.runSyncRound(ctx, &c.syncRounds.quorum, requiredCount); syncedCount < requiredCount {
-		return c.newUnsyncedError(fmt.Sprintf("%d nodes have recorded group %d, expected %d", syncedCount, id, requiredCount))
+	if err := c.checkRecorderCount(c.runSyncRound(ctx, &c.syncRounds.catalog, requiredCount), requiredCount); err != nil {
+		return err
 	}
 	c.syncRounds.syncedGroupID.Store(uint32(lastID))
 	return nil
+}
+
+// syncGroup is syncCatalog, unless an earlier round has covered the group.
+func (c *controller) syncGroup(ctx context.Context, id cluster.GroupID) error {
+	if uint32(id) <= c.syncRounds.syncedGroupID.Load() {
+		return nil
+	}
+	return c.syncCatalog(ctx)
 }

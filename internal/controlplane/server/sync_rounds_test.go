@@ -23,6 +23,9 @@ import (
 // smallestLargeClusterSize is the lowest number of nodes of which a quarter is a write quorum.
 const smallestLargeClusterSize = 28
 
+// largeClusterRecorderCount nodes record a creation in a cluster of 12 to 27.
+const largeClusterRecorderCount = 9
+
 // startNodeThatSyncsInReports returns a function that decodes a recovery record as a crash would leave it.
 func (c *testCluster) startNodeThatSyncsInReports() (decodeSyncedRecord func(name string, record any)) {
 	config, err := c.joinCluster(security.RoleNode, "recorder", c.t.TempDir())
@@ -90,19 +93,20 @@ func TestLargeClusterIsCompleteOnceEachGroupHasSixHeardMembers(t *testing.T) {
 	members, others := splitMembers(nodes, c.fetchGroup(c.createAllocation("film").ID.Group))
 	c.restartControllersWithout(nodes)
 	c.restartNodes(slices.Concat(members[5:], others[2:])...)()
-	require.False(t, c.isCurrent(), "7 nodes are unreported, of which 5 are members")
+	require.False(t, c.allowsBackup(), "7 nodes are unreported, of which 5 are members")
 
 	c.restartControllersWithout(slices.Concat(members[5:], others[2:]))
 	c.restartNodes(slices.Concat(members[4:], others[4:])...)()
 	require.False(t, c.isCurrent(), "8 nodes are unreported, which is more than a quarter")
 	c.restartNodes(others[3])()
 	c.createAllocation("later")
+	waitUntil(t, c.allowsBackup)
 }
 
 // A verification can leave all other recorders unreported.
-func TestNoGroupIsAcknowledgedThatOneOldDiskCouldHide(t *testing.T) {
+func TestNoGroupIsAcknowledgedThatTwoOldDisksCouldHide(t *testing.T) {
 	t.Parallel()
-	for nodeCount, runningCount := range map[int]int{12: cluster.WriteQuorum, smallestLargeClusterSize: cluster.WriteQuorum + 1} {
+	for nodeCount, runningCount := range map[int]int{11: 7, 12: 8, smallestLargeClusterSize: 9} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1)

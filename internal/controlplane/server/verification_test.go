@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -43,33 +44,33 @@ func (c *testCluster) requireRecoveryWaits(heardCount int) {
 	require.ErrorIs(c.t, getError(c.admin.ResolveAllocation(c.t.Context(), "film")), api.ErrUnavailable)
 }
 
-// The other nodes verify the state, and have no reason to know the name.
-func TestNameIsNotDeniedWhileAReadQuorumIsUnreported(t *testing.T) {
+// The other nodes verify the state. No creation that they have all missed is acknowledged, but a write to a known group may be.
+func TestStateIsIncompleteWhileAReadQuorumIsUnreported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(16)
 	group := c.fetchGroup(c.createAllocation("film").ID.Group)
 	lost := api.Allocation{Name: "lost", ID: cluster.AllocationID{Group: group.ID, CreationEpoch: group.Epoch, Serial: 1}}
-	var members, others []*testNode
-	for _, node := range nodes {
-		if _, isMember := group.FindSlot(node.getID()); isMember && len(members) < cluster.DataCount {
-			node.catalog, members = []api.CatalogEntry{{Allocation: lost}}, append(members, node)
-		} else {
-			others = append(others, node)
-		}
-	}
+	members, others := splitMembers(nodes, group)
+	members, others = members[:cluster.DataCount], append(others, members[cluster.DataCount:]...)
+	members[0].catalog = []api.CatalogEntry{{Allocation: lost}}
 	c.restartControllersWithout(nodes)
-	c.restartNodes(others...)()
+	c.restartNodes(others[1:]...)()
 	require.NoError(t, getError(c.admin.ResolveAllocation(t.Context(), "film")))
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(newShortContext(t), lost.Name)), api.ErrUnavailable)
 	require.Error(t, getError(c.admin.CreateAllocation(newShortContext(t), "other")), "its group could get the ID of a lost one")
+
+	c.restartNodes(others[0])()
+	waitUntil(t, func() bool { return c.countNodesUp() == len(others) })
+	require.NotEqual(t, group.ID, c.createAllocation("other").ID.Group)
+	require.False(t, c.allowsBackup())
 	require.True(t, c.hasFinding(recovery.FindingRecovering))
 
 	c.restartNodes(members[0])()
 	resolved, err := c.admin.ResolveAllocation(t.Context(), lost.Name)
 	require.NoError(t, err)
 	require.Equal(t, lost.ID, resolved.ID)
-	waitUntil(t, c.isCurrent)
+	waitUntil(t, c.allowsBackup)
 	require.False(t, c.hasFinding(recovery.FindingRecovered))
 }
 
@@ -153,14 +154,19 @@ func TestRecoveryEndsAfterStaleNodesHaveRegisteredOnTheOldState(t *testing.T) {
 		node.disk = images[index]
 	}
 	film := c.createAllocation("film")
+	groupSerial := c.fetchGroup(film.ID.Group).Serial
 	for _, node := range current {
 		require.NoError(t, node.Refresh(t.Context()))
 	}
 	rollBack(current...)
 	c.restartNodes(stale...)()
-	for range 10 {
-		c.createKey(api.KeyOptions{})
-	}
+	waitUntil(t, func() bool {
+		// Six nodes are too few for an acknowledgment, but the change applies.
+		require.Error(t, getError(c.admin.CreateKey(newShortContext(t), api.KeyOptions{}, nil)))
+		var progress api.Progress
+		require.NoError(t, json.Unmarshal(stale[0].disk.LoadRecoveryRecord("progress"), &progress))
+		return progress.Position.ChangeSerial > groupSerial
+	})
 	for _, node := range stale {
 		require.NoError(t, node.Refresh(t.Context()))
 	}

@@ -47,7 +47,7 @@ type Header struct {
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 	// UnreportedGroups is the result of verifiers.listUnreportedGroups while IsIncomplete. It is immutable.
 	UnreportedGroups []cluster.GroupID `json:"unheard_groups,omitempty"`
-	// HasAllGroups means, while IsIncomplete, that the unreported nodes are too few to be the only ones to know a group.
+	// HasAllGroups means, while IsIncomplete, that the unreported nodes are too few to be the only ones to know of a creation.
 	HasAllGroups bool `json:"has_all_groups,omitempty"`
 	// DeferredFences is immutable.
 	DeferredFences []DeferredFence `json:"deferred_fences,omitempty"`

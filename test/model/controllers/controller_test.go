@@ -112,7 +112,7 @@ func (c *controller) mergeRecords(n *node) (isAdmitted bool) {
 		if recovery.NeedsMerge(c.state, n.id, submission) {
 			c.requireSuccess(c.commit(func(t *state.Transaction) error {
 				_, err := recovery.MergeTopology(t, n.peer, submission, 3)
-				if err == nil && submission.IsComplete {
+				if err == nil && recovery.MergeRevocations(t, &submission.Revocations) && submission.IsComplete {
 					recovery.CompleteSubmission(t, n.peer, submission)
 				}
 				return err
@@ -120,7 +120,10 @@ func (c *controller) mergeRecords(n *node) (isAdmitted bool) {
 		}
 	}
 	merge()
-	c.applyChange(func(t *state.Transaction) { recovery.MergeCatalog(t, n.id, n.mounted.listCatalog()) })
+	c.applyChange(func(t *state.Transaction) {
+		recovery.MergeShard(t, &state.Shard{Pause: n.mounted.pause})
+		recovery.MergeCatalog(t, n.id, n.mounted.listCatalog())
+	})
 	submission.IsComplete = true
 	merge()
 	if c.state.RemovedNodes[n.id] != nil || (n.isRegistered && !c.hasIncarnation(n)) {
@@ -142,6 +145,12 @@ func (c *controller) buildMap(n *node) *api.MapDelta {
 		Nodes: slices.Collect(maps.Values(s.GetPeers(n.id))), Groups: slices.Collect(maps.Values(s.GroupsByNode[n.id])),
 	}
 	recovery.CompleteNodeDelta(s, delta, n.peer)
+	s.Keys.Ascend(func(record *state.KeyRecord) bool {
+		if record.IsRevoked {
+			delta.ForNode.RevokedKeys = append(delta.ForNode.RevokedKeys, record.ID)
+		}
+		return true
+	})
 	return delta
 }
 

@@ -19,6 +19,8 @@ type disk struct {
 	records                   map[string][]byte
 	catalog                   map[cluster.AllocationID]api.CatalogEntry
 	replicas                  map[cluster.GroupID]replica
+	// pause stands for the sealed shards.
+	pause state.RepairPause
 }
 
 func (s *simulation) newDisk() *disk {
@@ -133,6 +135,7 @@ func (n *node) sendHeartbeat() (isRunning bool) {
 func (n *node) applyMap(delta *api.MapDelta) {
 	n.keeper.RecordDelta(delta)
 	n.keeper.Store()
+	n.mounted.pause = n.leader.state.Header.GetRepairPause()
 	n.position, n.groups = delta.GetPosition(), map[cluster.GroupID]*cluster.Group{}
 	for _, group := range delta.Groups {
 		n.groups[group.ID] = group

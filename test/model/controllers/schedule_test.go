@@ -43,7 +43,7 @@ type simulation struct {
 	eventCounts map[string]int
 }
 
-func runSchedule(t *testing.T, seed uint64) *simulation {
+func newSimulation(t *testing.T, seed uint64) *simulation {
 	s := &simulation{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1_800_000_000, 0).UTC(),
 		histories: map[cluster.GroupID]history{}, eventCounts: map[string]int{},
@@ -54,6 +54,11 @@ func runSchedule(t *testing.T, seed uint64) *simulation {
 	}
 	s.runAllNodes()
 	s.copyController()
+	return s
+}
+
+func runSchedule(t *testing.T, seed uint64) *simulation {
+	s := newSimulation(t, seed)
 	steps := []func(){
 		s.createAllocation, s.createAllocation, s.createAllocation, s.deleteAllocation, s.writeAllGroups, s.writeAllGroups,
 		s.runSomeNodes, s.runSomeNodes, s.runSomeNodes, s.runSomeNodes, s.moveSlots, s.moveSlots, s.restoreMounts,
@@ -145,7 +150,10 @@ func (s *simulation) runAllNodes() {
 	}
 }
 
-func (s *simulation) createAllocation() {
+func (s *simulation) createAllocation() { s.createAllocationWithout(0) }
+
+// createAllocationWithout stops stoppedCount members after the placement.
+func (s *simulation) createAllocationWithout(stoppedCount int) {
 	index, c := s.random.IntN(nameCount), s.leader
 	var created api.Allocation
 	err := c.commit(func(t *state.Transaction) (err error) {
@@ -162,7 +170,10 @@ func (s *simulation) createAllocation() {
 		s.reportViolation("the ID of the readable group %d is issued again", group.ID)
 	}
 	s.recordEvent("began a creation", created.Name, created.ID, group.GetNodes())
-	if requiredCount := recovery.CountGroupRecorders(c.state); requiredCount > 0 && s.syncRunningNodes() < requiredCount {
+	for _, member := range group.Members[:stoppedCount] {
+		s.getNode(member.Node).stopProcess()
+	}
+	if requiredCount := recovery.CountCatalogRecorders(c.state); requiredCount > 0 && s.syncRunningNodes() < requiredCount {
 		return
 	}
 	for _, member := range group.Members {

@@ -1,0 +1,130 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// hideChange has change acknowledged by the nodes after the first outdatedCount. It then starts an earlier image of the controller
+// beside the outdated nodes and earlier images of two recorders, and returns once they have called. The result starts the others.
+func (c *testCluster) hideChange(nodes []*testNode, outdatedCount int, change func() error) (startRecorders func()) {
+	recorders := nodes[outdatedCount:]
+	closeNodes(nodes[:outdatedCount])
+	waitUntil(c.t, func() bool { return c.countNodesUp() == len(recorders) })
+	firstImage, secondImage := recorders[0].disk.copyImage(), recorders[1].disk.copyImage()
+	rollBack := c.copyOnlyController()
+	// The change is acknowledged only once the recorders have reconnected.
+	waitUntil(c.t, func() bool { return change() == nil })
+	rollBack(recorders...)
+	recorders[0].disk, recorders[1].disk = firstImage, secondImage
+	waitForOutdated := c.restartNodes(nodes[:outdatedCount+2]...)
+	return func() {
+		c.restartNodes(recorders[2:]...)()
+		waitForOutdated()
+		waitUntil(c.t, c.isCurrent)
+	}
+}
+
+func TestTwoOldDisksHideNoCreation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes, name, attemptCount := c.startNodes(4+largeClusterRecorderCount), "", 0
+	var created api.Allocation
+	startRecorders := c.hideChange(nodes, 4, func() (err error) {
+		// A failed creation may keep its name.
+		name, attemptCount = fmt.Sprint("film-", attemptCount), attemptCount+1
+		created, err = c.admin.CreateAllocation(t.Context(), name)
+		return err
+	})
+	for _, holder := range nodes[cluster.DataCount:] {
+		holder.catalog = []api.CatalogEntry{{Allocation: created}}
+	}
+	require.ErrorIs(t, getError(c.admin.ReloadAllocation(t.Context(), name)), api.ErrUnavailable)
+	startRecorders()
+	require.NoError(t, getError(c.admin.ReloadAllocation(t.Context(), name)))
+}
+
+func TestLossOfAccessIsAcknowledgedOnlyIfEveryVerificationHearsOfIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(4 + largeClusterRecorderCount)
+	revoked, reduced := c.createKey(api.KeyOptions{}), c.createKeyForAllocations("film")
+	c.startGateway()
+	closeNodes(nodes[:4])
+	require.NoError(t, c.setGrant(reduced, "film", api.AccessWrite))
+	changes := []func() error{
+		func() error { return c.admin.RevokeKey(t.Context(), revoked.ID) },
+		func() error { return c.setGrant(reduced, "film", api.AccessRead) },
+		func() error { return c.admin.RemoveGateway(t.Context(), "gateway-0") },
+	}
+	results := make(chan error, len(changes))
+	for _, change := range changes {
+		go func() { results <- change() }()
+	}
+	for range changes {
+		require.ErrorIs(t, <-results, api.ErrOutcomeUnknown)
+	}
+	c.restartNodes(nodes[0])()
+	for _, change := range changes {
+		require.NoError(t, change())
+	}
+}
+
+func TestOutdatedNodesAndTwoOldDisksVerifyNoRevokedKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes, key := c.startNodes(13), c.createKey(api.KeyOptions{})
+	startRecorders := c.hideChange(nodes, 3, func() error { return c.admin.RevokeKey(t.Context(), key.ID) })
+	require.ErrorIs(t, c.tryKey(key), api.ErrUnavailable)
+	startRecorders()
+	require.ErrorIs(t, c.tryKey(key), api.ErrPermission)
+	waitUntil(t, func() bool { return errors.Is(getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound) })
+}
+
+func TestPauseIsAcknowledgedOnlyIfEveryRecoveryHearsOfIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(11)
+	rollBack := c.copyOnlyController()
+	closeNodes(nodes[:cluster.DataCount])
+	require.ErrorIs(t, c.admin.SetRepairPaused(t.Context(), true), api.ErrOutcomeUnknown)
+	require.NoError(t, nodes[10].Refresh(t.Context()))
+	require.True(t, nodes[10].GetMap().Maintenance.IsRepairPaused, "the pause applies without an acknowledgment")
+
+	c.restartNodes(nodes[5])()
+	waitUntil(t, func() bool { return c.admin.SetRepairPaused(t.Context(), true) == nil })
+	rollBack(nodes[5:]...)
+	c.restartNodes(nodes[:cluster.DataCount]...)()
+	waitUntil(t, c.isCurrent)
+	require.NoError(t, nodes[0].Refresh(t.Context()))
+	require.True(t, nodes[0].GetMap().Maintenance.IsRepairPaused)
+}
+
+// A state that has heard too few members of a group still denies and lists names, so each change of a name needs the recorders.
+func TestChangeOfANameInAKnownGroupNeedsRecorders(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(11)
+	var film api.Allocation
+	// The planner forms a group for each allocation, until it has enough.
+	for lastGroup := cluster.GroupID(0); film.ID.Group == lastGroup; lastGroup++ {
+		film = c.createAllocation(fmt.Sprint("film-", lastGroup))
+	}
+	// These nodes stay up, and answer no round.
+	for _, node := range nodes[:4] {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+	}
+	results := make(chan error, 2)
+	go func() { results <- c.admin.DeleteAllocation(t.Context(), film) }()
+	go func() { results <- getError(c.admin.CreateAllocation(t.Context(), "sequel")) }()
+	for range cap(results) {
+		require.ErrorIs(t, <-results, api.ErrOutcomeUnknown)
+	}
+}
