@@ -70,7 +70,7 @@ func (c *Client) ListAllocations(ctx context.Context) iter.Seq2[AllocationInfo, 
 // DeleteAllocationOptions are the optional parameters of DeleteAllocation.
 type DeleteAllocationOptions struct {
 	// Force deletes an allocation that has files. Without it, that is ErrAllocationNotEmpty.
-	// It also deletes an allocation that has permanently lost its quorum.
+	// It also deletes an allocation that has permanently lost its quorum, unless a surviving member has a locked snapshot.
 	Force bool
 	// OnlyIfNoHistory also returns ErrAllocationNotEmpty while the allocation retains earlier versions of files.
 	// It is off by default, because S3 clients expect to delete a bucket that they have just emptied.
@@ -105,8 +105,10 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 	if err == nil {
 		_, err = call.CommitTo(ctx, entry.ID, &m)
 	}
-	isLost := options.Force && c.Allocation(name).isBeyondRepair(ctx, entry.ID, err)
-	if err != nil && !errors.Is(err, ErrAllocationNotFound) && !isLost {
+	if options.Force && c.Allocation(name).isBeyondRepair(ctx, entry.ID, err) {
+		err = c.Allocation(name).checkNoSnapshotIsLocked(ctx, entry.ID)
+	}
+	if err != nil && !errors.Is(err, ErrAllocationNotFound) {
 		return err
 	}
 	if err := c.getControl().DeleteAllocation(ctx, entry); err != nil {

@@ -44,18 +44,23 @@ func TestDeletionWithoutQuorumFreesTheSpace(t *testing.T) {
 	fillAllocations(t, c, 40).requireReadable(t, c)
 }
 
-func TestKnownBugDeletionOfALostAllocationIgnoresLockedSnapshots(t *testing.T) {
+func TestLostAllocationWithALockedSnapshotIsNotDeleted(t *testing.T) {
 	t.Parallel()
 	c := startMembershipCluster(t, 10, replaceAfter)
 	lost := createAllocation(t, c, "lost")
 	putFile(t, lost, "delivery", makeContent("delivery", 1000))
 	_, err := lost.CreateSnapshot(t.Context(), "locked", client.SnapshotOptions{LockedUntil: time.Now().Add(time.Hour)})
 	require.NoError(t, err)
-	waitUntilConverged(t, lost, putFile(t, lost, "later", makeContent("later", 1000)).Version)
-	removed := getMembers(t, lost)[:5]
+	members := getMembers(t, lost)
+	removed, holders := members[:5], members[5:]
 	c.Wipe(removed...)
 	c.MustRun(append([]string{"nodes", "remove", "--force"}, removed...)...)
 	c.Start(removed...)
-	c.MustRun("allocation", "delete", "--force", "lost")
-	t.Skip("known bug: the deletion of a lost allocation changes only the catalog, although 5 members have its locked snapshot")
+	force := client.DeleteAllocationOptions{Force: true}
+	require.ErrorIs(t, c.NewClient().DeleteAllocation(t.Context(), "lost", force), client.ErrSnapshotLocked)
+
+	c.Kill(holders...)
+	require.ErrorContains(t, c.NewClient().DeleteAllocation(t.Context(), "lost", force), "may have a locked snapshot")
+	_, err = c.NewClient().StatAllocation(t.Context(), "lost")
+	require.NoError(t, err)
 }

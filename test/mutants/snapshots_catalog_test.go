@@ -9,6 +9,9 @@ const (
 )
 
 var _ = registerMutants([]mutant{
+	{"tentative-lock-of-a-survivor-is-ignored", "client.TestSurvivingMemberReportsCommittedAndTentativeLocksByItsOwnClock", []edit{
+		{"../client/surviving_locks.go", "err == nil && hasTail", "hasTail && false"},
+	}},
 	{"snapshot-omits-its-last-write", snapshotSimulationTest, []edit{
 		{pinsFile, "file.Version, version-1)", "min(file.Version+1, version-1), version-1)"},
 	}},
