@@ -253,3 +253,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A pause just after an accept hid the age of the first request](first-request-lost-its-arrival-time.md)
 - [The controllers relied on a state that lacked an acknowledged change](recorders-and-verifiers.md)
 - [The deletion of a lost allocation ignored its locked snapshots](lost-allocation-ignored-locks.md)
+- [An empty controller filled its own filesystem](new-raft-log-space.md)

@@ -17,6 +17,9 @@ import (
 // MinFreeBytes covers the segment of 64 MB that etcd preallocates for its log at each start.
 const MinFreeBytes = 80 << 20
 
+// MinFreeBytesForNewLog also covers the first segment of a new log, and a copy of the database.
+const MinFreeBytesForNewLog = 2 * MinFreeBytes
+
 const minFreeInodeCount = 32
 
 var (
@@ -26,12 +29,12 @@ var (
 )
 
 // checkFreeSpace must precede a start of etcd, whose failure on a full filesystem looks like damage.
-func checkFreeSpace(config *Config) error {
+func checkFreeSpace(config *Config, requiredBytes int64) error {
 	freeBytes, isKnown := config.ReadFreeBytes(config.DataDirectory)
-	if !isKnown || freeBytes >= MinFreeBytes {
+	if !isKnown || freeBytes >= requiredBytes {
 		return nil
 	}
-	return fmt.Errorf("%w: %s needs %d MiB and %d inodes free", errFilesystemFull, config.DataDirectory, MinFreeBytes>>20, minFreeInodeCount)
+	return fmt.Errorf("%w: %s needs %d MiB and %d inodes free", errFilesystemFull, config.DataDirectory, requiredBytes>>20, minFreeInodeCount)
 }
 
 // ReadFreeBytes leaves a directory that it cannot examine to the first write, which reports the cause.
@@ -51,7 +54,11 @@ func countUsableBytes(status *syscall.Statfs_t) int64 {
 
 // waitForFreeSpace requires the lock of the data directory.
 func waitForFreeSpace(ctx context.Context, config *Config) error {
-	if checkFreeSpace(config) == nil {
+	requiredBytes := int64(MinFreeBytesForNewLog)
+	if HasEtcdLog(config) {
+		requiredBytes = MinFreeBytes
+	}
+	if checkFreeSpace(config, requiredBytes) == nil {
 		return nil
 	}
 	// A crash leaves the preallocated segment, which has no entries, and whose space etcd would reuse.
@@ -60,7 +67,7 @@ func waitForFreeSpace(ctx context.Context, config *Config) error {
 	}
 	var logAt time.Time
 	for {
-		err := checkFreeSpace(config)
+		err := checkFreeSpace(config, requiredBytes)
 		if err == nil {
 			return nil
 		}

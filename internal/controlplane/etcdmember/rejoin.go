@@ -216,7 +216,7 @@ func (p *PeerPort) Rejoin(ctx context.Context, etcdConfig embed.Config, answers 
 		return nil, cause
 	}
 	// A full filesystem may be the only cause, and would fail the learner after its state is discarded.
-	if err := checkFreeSpace(p.Config); err != nil {
+	if err := checkFreeSpace(p.Config, MinFreeBytesForNewLog); err != nil {
 		return nil, fmt.Errorf("%w, and %w: %w", cause, errNotAdmitted, err)
 	}
 	admission, err := p.RequestRejoin(ctx)

@@ -30,6 +30,22 @@ func TestControllerOnAFullFilesystemWaitsWithItsState(t *testing.T) {
 	c.connectKey(key, c.addresses...)
 }
 
+func TestEmptyControllerWaitsForTheSpaceOfTwoSegments(t *testing.T) {
+	t.Parallel()
+	c, log := startCluster(t, 1), new(logBuffer)
+	c.wipeAllControllers()
+	var freeBytes atomic.Int64
+	freeBytes.Store(100 << 20)
+	c.configs[0].Logger = log.newLogger()
+	c.configs[0].ReadFreeBytes = func(string) (int64, bool) { return freeBytes.Load(), true }
+	c.startAllControllers()
+	waitUntil(t, func() bool { return len(log.findLines("needs 160 MiB"))+len(log.findLines("controller started")) > 0 })
+	require.Empty(t, log.findLines("controller started"))
+
+	freeBytes.Store(etcdmember.MinFreeBytesForNewLog)
+	c.connectKey(c.secrets.AdminKey, c.addresses...)
+}
+
 func TestDirectoryIsNotOpenedAgainAfterAFailedStart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
