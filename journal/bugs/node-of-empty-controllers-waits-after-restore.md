@@ -9,5 +9,7 @@ That refusal was hidden: a call tries the leader and a follower in turn, and rep
 
 **Fix of the message.** A referral replaces no earlier cause (`TestReferralDoesNotHideTheLeadersRefusal`). It has no cost.
 
-**Open, and not tried.** The node still waits until its directory is emptied; it has no data. The controllers could withdraw a certificate whose records show no group.
-But if the withdrawn ID equals the node's real one, it would keep its store with those records, and get a new certificate at each start. So the node would have to set the store aside too.
+**Fix of the wait.** The controllers withdraw the certificate of a node of another origin whose records show no group, because it has no data. The node obtains a new one, and sets aside a store with another ID.
+If the withdrawn ID equals its real one, it keeps the store, and a store that was set aside would be taken back. So it forgets those records when it learns of the withdrawal, and then counts as an old disk.
+
+**Test.** `TestNodeOfEmptyControllersRejoinsAfterTheirRestore`. **Cost.** A node that is running exits once.

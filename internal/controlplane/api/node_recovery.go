@@ -58,6 +58,11 @@ func (n *NodeClient) submitRecords(ctx context.Context) error {
 		submission.Running = &DiskPosition{DiskID: n.diskID, Incarnation: n.incarnation, Position: n.position.Load()}
 	}
 	reply, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitRecordsEndpoint, &submission)
+	if errors.Is(err, ErrCertificateReplaced) && submission.Progress.PrecedesFirstGroup() {
+		// The next certificate may have the same ID, and so keep this store. These records would have that one withdrawn too.
+		n.shards.forgetShards()
+		n.keeper.forgetHistory()
+	}
 	if err != nil {
 		return err
 	}

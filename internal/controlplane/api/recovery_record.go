@@ -87,10 +87,9 @@ func (w *RecoveryRecord) getRecords() map[string]any {
 	return map[string]any{progressRecord: &w.Progress, topologyRecord: &w.Topology, revocationsRecord: &w.Revocations}
 }
 
-// LoadRecordKeeper starts from changeSerial on a disk of release 0.1.0, which stored nothing else.
-func LoadRecordKeeper(disk Disk, changeSerial uint64) (*RecordKeeper, error) {
-	k := &RecordKeeper{disk: disk, isDirty: map[string]bool{}, record: RecoveryRecord{
-		Progress: Progress{Position: HistoryPosition{ChangeSerial: changeSerial}, UpgradeSerial: changeSerial},
+func newRecoveryRecord(progress Progress) RecoveryRecord {
+	return RecoveryRecord{
+		Progress: progress,
 		Topology: Topology{
 			Groups: map[cluster.GroupID]*cluster.Group{}, DeletedGroups: map[cluster.GroupID]bool{}, Nodes: map[cluster.NodeID]cluster.Node{},
 			Gateways: map[cluster.GatewayID]cluster.Gateway{}, DeletedLineages: map[cluster.GroupID]uint64{},
@@ -99,7 +98,13 @@ func LoadRecordKeeper(disk Disk, changeSerial uint64) (*RecordKeeper, error) {
 			Keys: map[string]bool{}, Gateways: map[cluster.GatewayID]string{}, Certificates: map[string]bool{},
 			ReductionCounts: map[string]uint64{},
 		},
-	}}
+	}
+}
+
+// LoadRecordKeeper starts from changeSerial on a disk of release 0.1.0, which stored nothing else.
+func LoadRecordKeeper(disk Disk, changeSerial uint64) (*RecordKeeper, error) {
+	progress := Progress{Position: HistoryPosition{ChangeSerial: changeSerial}, UpgradeSerial: changeSerial}
+	k := &RecordKeeper{disk: disk, isDirty: map[string]bool{}, record: newRecoveryRecord(progress)}
 	for name, record := range k.record.getRecords() {
 		if stored := disk.LoadRecoveryRecord(name); stored != nil {
 			if err := json.Unmarshal(stored, record); err != nil {
@@ -108,6 +113,17 @@ func LoadRecordKeeper(disk Disk, changeSerial uint64) (*RecordKeeper, error) {
 		}
 	}
 	return k, nil
+}
+
+// forgetHistory takes a record that precedes the first group. It keeps the origin, so that the record still shows that.
+func (k *RecordKeeper) forgetHistory() {
+	k.mutex.Lock()
+	k.record = newRecoveryRecord(Progress{Origin: k.record.Progress.Origin})
+	for name := range k.record.getRecords() {
+		k.isDirty[name] = true
+	}
+	k.mutex.Unlock()
+	k.Store()
 }
 
 // CopyRecord shares only immutable values with the keeper.

@@ -118,6 +118,12 @@ func (s *shardStore) storeShards(shards []SealedShard) {
 	s.digests.Store(&digests)
 }
 
+func (s *shardStore) forgetShards() {
+	digests := NewShardDigests()
+	s.disk.WriteRecoveryRecords(map[string][]byte{shardDigestsRecord: digests})
+	s.digests.Store(&digests)
+}
+
 // fetchShards returns once the disk has written shards that are as recent as the last delta.
 // The controllers answer only if their state includes the node's, so no shard replaces one that they lack.
 func (n *NodeClient) fetchShards(ctx context.Context) error {

@@ -36,6 +36,10 @@ func (o StoreOwner) String() string {
 func PrecedesFirstGroup(loadRecoveryRecord func(name string) ([]byte, error)) bool {
 	var progress Progress
 	stored, err := loadRecoveryRecord(progressRecord)
-	return err == nil && json.Unmarshal(stored, &progress) == nil &&
-		progress.Origin != 0 && progress.UpgradeSerial == 0 && progress.Counters.Group == 0
+	return err == nil && json.Unmarshal(stored, &progress) == nil && progress.PrecedesFirstGroup()
+}
+
+// PrecedesFirstGroup reports whether the node's controllers had formed no group.
+func (p *Progress) PrecedesFirstGroup() bool {
+	return p.Origin != 0 && p.UpgradeSerial == 0 && p.Counters.Group == 0
 }

@@ -26,6 +26,11 @@ func mergeOrigin(t *state.Transaction, from security.Peer, submission *api.Recor
 			"%s has %d addresses in --controllers, and this controller began empty with only itself in --peers; correct either flag",
 			from, submission.ControllerCount)
 	}
+	// The node joined empty controllers, which have since been replaced by a backup or an image. It has no data.
+	if t.Header.LastGroupID != 0 && progress.PrecedesFirstGroup() {
+		t.ReplacedKeys.Put(hex.EncodeToString(from.PublicKey[:]), from.PublicKey[:])
+		return state.NewReplacedError(from.Role, from.Name)
+	}
 	if t.Header.LastGroupID != 0 {
 		return api.NewError(api.ErrUnavailable,
 			"%s and the controllers belong to two clusters that were started from the same secrets; empty the data directories of the wrong one",
