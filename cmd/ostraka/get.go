@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,7 @@ and the exit code is 3. LOCAL/.ostraka holds the record of the transfers, and a 
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeRemote, completeLocal),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			options.StartedAt = time.Now()
 			local := arguments[1]
 			if options.IsRecursive && local == standardStream {
 				return newUsageError("-r needs a directory as LOCAL, not standard output")

@@ -79,6 +79,18 @@ func (c Call) BeginRepeatedWrite(ctx context.Context, path string, caller Caller
 	return &begun, nil
 }
 
+// BackdateWrite is BeginWrite for the earlier time startedAt. It returns the handle unchanged if the members no longer know
+// which writes preceded that time, because the write could then replace no file.
+func (c Call) BackdateWrite(ctx context.Context, path string, startedAt time.Time) (*Handle, error) {
+	base, err := c.readBaseVersion(ctx, path, startedAt)
+	if err != nil || base.found.IsUncertain {
+		return c.Handle, TranslateError(err)
+	}
+	begun := *c.WithStartTime(startedAt)
+	begun.base = base
+	return &begun, nil
+}
+
 // BeginUncertainWrite returns the handle for a write that may have begun before its start time, at any time between from and until.
 // A file that was stored in that period may or may not overlap it, so replacing that file gives ErrBaseUncertain.
 func (c Call) BeginUncertainWrite(ctx context.Context, path string, from, until time.Time) (*Handle, error) {

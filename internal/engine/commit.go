@@ -99,8 +99,11 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 	}
 	m.allocation, m.Operation.Author = id, c.author
 	result, err := c.submitMutation(ctx, m)
-	if err == nil && result.IsRepetition && caller.MayReuseID {
-		// That result is another call's.
+	if err == nil && result.IsRepetition && !caller.ReusableAt.IsZero() {
+		// With a wrong clock this is a new call too, so it gets an error, and not the recorded result.
+		if result.Time > caller.ReusableAt.UnixNano() {
+			return history.Result{}, ErrConcurrentWrite
+		}
 		m.Operation.Request = history.Request{}
 		result, err = c.submitMutation(ctx, m)
 	}

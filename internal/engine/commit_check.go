@@ -17,8 +17,9 @@ type Caller struct {
 	// RequestID, unless it is zero, is equal in all attempts of the client's call. The call then writes each path at most once.
 	RequestID cluster.UniqueID
 	Attempt   uint32
-	// MayReuseID means that this attempt begins a call, and that an earlier call may have had its RequestID.
-	MayReuseID bool
+	// ReusableAt is set for a first attempt whose RequestID an earlier call may have had. A result that was recorded by then
+	// is that call's. A later one may be a repetition's, which has overtaken this attempt.
+	ReusableAt time.Time
 	// HasLeft means that the client no longer waits, and so may have saved again. See history.Operation.IsUnattended.
 	HasLeft bool
 }

@@ -31,7 +31,8 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 	for name, test := range map[string]func(*treeFixture){
 		"forced-upload": testForcedUploadKeepsLaterSaves, "forced-atomic": testForcedAtomicUploadKeepsSaveBeforeItsListing,
 		"forced-download": testForcedDownloadKeepsLaterSaves, "no-record": testDownloadWithoutRecordUsesTheTrash,
-		"full-disk":   testFullDiskDeletesNoEditFromTheTrash,
+		"full-disk":  testFullDiskDeletesNoEditFromTheTrash,
+		"early-save": testForcedDownloadKeepsSaveBeforeItsScan, "unavailable": testUnavailableFileWithholdsDeletions,
 		"second-type": testPutGivesNoNameASecondType, "no-marker": testUploadRestoresNoDirectoryWithoutMarker,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -110,6 +111,30 @@ func testForcedDownloadKeepsLaterSaves(f *treeFixture) {
 		require.NoError(f, err)
 		require.Equal(f, expected, string(content), name)
 	}
+}
+
+func testForcedDownloadKeepsSaveBeforeItsScan(f *treeFixture) {
+	f.storeFiles("stored", "scene", "model")
+	f.writeFiles("earlier", "model")
+	options := GetOptions{Options: f.makeOptions(plan.Policy{Force: true}, nil), StartedAt: time.Now()}
+	time.Sleep(50 * time.Millisecond) // File times lag by up to a tick.
+	f.writeFiles("later", "scene")
+	result, err := Get(f.Context(), f.allocation, "tree", f.directory, options)
+	require.NoError(f, err)
+	require.Equal(f, []int64{1, 1}, []int64{int64(result.Summary.ConflictCount), result.Summary.FileCount})
+}
+
+// The transfer's own count stands in for lost fragments.
+func testUnavailableFileWithholdsDeletions(f *treeFixture) {
+	f.storeFiles("stored", "cut", "notes")
+	f.transferTree(plan.Policy{}, nil)
+	_, err := f.allocation.Rename(f.Context(), "tree/cut", "tree/final", client.RenameOptions{})
+	require.NoError(f, err)
+	options := GetOptions{Options: f.makeOptions(plan.Policy{Delete: true}, nil), StartedAt: time.Now()}
+	s := &getSession{session: newSession(f.Context(), f.allocation, &options.Options, false), options: &options}
+	s.Group.Summary.UnavailableCount = 1
+	require.NoError(f, s.getRecursively(f.Context(), "tree", f.directory))
+	require.FileExists(f, f.directory+"/cut")
 }
 
 func testDownloadWithoutRecordUsesTheTrash(f *treeFixture) {

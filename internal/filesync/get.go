@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/filesync/apply"
@@ -24,6 +25,8 @@ type GetOptions struct {
 	Options
 	// SelectVersion, unless nil, returns an earlier version to read. One file or link of it counts as a local edit.
 	SelectVersion func(context.Context, *client.Allocation) (uint64, error)
+	// StartedAt is when the command began.
+	StartedAt time.Time
 	// WriteStream, unless nil, receives a single file, because the local path is a device or a pipe.
 	WriteStream func(*client.File) error
 }
@@ -144,7 +147,8 @@ func (s *getSession) getTree(ctx context.Context) error {
 }
 
 func (s *getSession) newDownload() *apply.Download {
-	return &apply.Download{Transfer: &s.Transfer, IsLocalEdit: s.options.SelectVersion != nil && s.LocalName != ""}
+	isLocalEdit := s.options.SelectVersion != nil && s.LocalName != ""
+	return &apply.Download{Transfer: &s.Transfer, IsLocalEdit: isLocalEdit, StartedAt: s.options.StartedAt}
 }
 
 func (s *getSession) planDownload(ctx context.Context) ([]*plan.File, error) {

@@ -69,7 +69,7 @@ func (p *testProgress) PrintMessage(format string, arguments ...any) {
 
 func runTransfer(ctx context.Context, allocation *client.Allocation, local, remotePath string, options Options) (*apply.Summary, error) {
 	if !options.IsUpload {
-		result, err := Get(ctx, allocation, remotePath, local, GetOptions{Options: options})
+		result, err := Get(ctx, allocation, remotePath, local, GetOptions{Options: options, StartedAt: time.Now()})
 		return result.Summary, err
 	}
 	result, err := Put(ctx, allocation, local, remotePath, PutOptions{

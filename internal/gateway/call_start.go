@@ -66,6 +66,13 @@ func (h *handler) serveFromCallStart(r *request, route *route) error {
 		}
 		r.allocation, r.isStartUncertain = (*client.Allocation)(begun), true
 	}
+	if startTime := h.failedCalls.findStartTime(r); startTime.Before(r.startTime) {
+		begun, err := r.getHandle().BeginCall().BackdateWrite(r.ctx, r.key, startTime)
+		if err != nil {
+			return err
+		}
+		r.allocation = (*client.Allocation)(begun)
+	}
 	// The other calls send no content, or have the start of their multipart upload.
 	if r.requestID.IsZero() || (route.name != "PutObject" && route.name != "CopyObject") {
 		return route.serve(h, r)

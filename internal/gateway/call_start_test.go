@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -108,6 +109,28 @@ func testRepetitionBeginsWithARefusedAttempt(f *fixture) {
 	_, err := f.asAttempt(2).put("saved", makeData(2), s3.PutObjectInput{})
 	f.requireError(err, http.StatusConflict, "OperationAborted")
 	f.requireContent("saved", makeData(3))
+}
+
+// A restart ends the members' logs at once. In a busy bucket they end after 4 s.
+func TestRepetitionOutlastsTheLogsOfTheMembers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	f.mustPut("file", makeData(1))
+	damaged := s3.PutObjectInput{ContentMD5: aws.String("1B2M2Y8AsgTpgAmY7PhCfg==")}
+	_, err := f.withSecondGateway().asAttempt(1).put("file", makeData(2), damaged)
+	f.requireError(err, http.StatusBadRequest, "BadDigest")
+	var nodes []string
+	for index := range 10 {
+		nodes = append(nodes, fmt.Sprint("node-", index))
+	}
+	f.cluster.Kill(nodes...)
+	f.cluster.Start(nodes...)
+	attempt := 1
+	require.Eventually(t, func() bool {
+		attempt++
+		_, err := f.asAttempt(attempt).put("file", makeData(2), s3.PutObjectInput{})
+		return err == nil
+	}, clustertest.ConvergenceTimeout, 100*time.Millisecond)
 }
 
 func TestKnownBugRepetitionOfARefusalAtAnotherGatewayBeginsAnew(t *testing.T) {

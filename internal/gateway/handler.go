@@ -124,7 +124,7 @@ func (h *handler) openBucket(r *request, bucket string, access api.Access) (*cli
 	// The handle checks the key again, in case the name comes to mean another allocation.
 	handle := h.engine.NewRequestHandle(bucket, r.accessKey, &r.deadline)
 	if access == api.AccessWrite {
-		handle = handle.WithStartTime(h.failedCalls.findStartTime(r))
+		handle = handle.WithStartTime(r.startTime)
 	}
 	var entry api.Allocation
 	var err error

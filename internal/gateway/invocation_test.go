@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -12,9 +13,11 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
+const cppUserAgent = "aws-sdk-cpp/1.11.747"
+
 // asForkedCpp is asAttempt for the SDK for C++, whose forked processes draw equal invocation IDs.
 func (f *fixture) asForkedCpp(attempt int) *fixture {
-	return f.asAttempt(attempt).withChangedRequests(func(r *http.Request) { r.Header.Set("User-Agent", "aws-sdk-cpp/1.11.747") })
+	return f.asAttempt(attempt).withChangedRequests(func(r *http.Request) { r.Header.Set("User-Agent", cppUserAgent) })
 }
 
 func testReusedInvocationIDBeginsANewCall(f *fixture) {
@@ -32,6 +35,18 @@ func testReusedInvocationIDBeginsANewCall(f *fixture) {
 	job.mustPut("file", makeData(1))
 	f.mustPut("file", makeData(2))
 	f.asForkedCpp(2).mustPut("file", makeData(1))
+	f.requireContent("file", makeData(2))
+}
+
+func testOvertakenAttemptOfCppIsNotApplied(f *fixture) {
+	f.mustPut("file", makeData(1))
+	delayed := f.asAttempt(1).withChangedRequests(func(r *http.Request) {
+		r.Header.Set("User-Agent", cppUserAgent)
+		time.Sleep(3 * time.Second) // The SDK's timeout.
+		require.NoError(f, f.asForkedCpp(2).deleteKey("file"))
+		f.mustPut("file", makeData(2))
+	})
+	f.requireError(delayed.deleteKey("file"), http.StatusConflict, "OperationAborted")
 	f.requireContent("file", makeData(2))
 }
 

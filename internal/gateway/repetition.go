@@ -10,10 +10,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 // An SDK repeats a call after a lost response, possibly at another gateway, and reports only the last answer.
@@ -50,6 +52,17 @@ func (r *request) deriveRequestID() cluster.UniqueID {
 // from a pseudorandom generator, which each forked process copies. The ID of a multipart upload is unique.
 func (r *request) mayReuseID() bool {
 	return r.attempt == 1 && strings.Contains(r.Header.Get("user-agent"), cppUserAgent) && !r.hasParameter("uploadId")
+}
+
+// findReuseTime returns engine.Caller.ReusableAt.
+func (r *request) findReuseTime() time.Time {
+	// A signature's time is rounded down to a second, and the SDK repeats an unanswered attempt after 3 s.
+	const margin = 2 * time.Second
+	if !r.mayReuseID() {
+		return time.Time{}
+	}
+	signedTime, _ := time.Parse(sigv4.TimestampLayout, r.timestamp) // The authentication has parsed it.
+	return signedTime.Add(margin)
 }
 
 // parseAttempt returns 1 for a first attempt, and if text does not tell.

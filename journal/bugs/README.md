@@ -254,3 +254,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The controllers relied on a state that lacked an acknowledged change](recorders-and-verifiers.md)
 - [The deletion of a lost allocation ignored its locked snapshots](lost-allocation-ignored-locks.md)
 - [An empty controller filled its own filesystem](new-raft-log-space.md)
+- [A repeated overwrite was refused in a busy bucket](repetition-outlasted-logs.md)
+- [A delayed first attempt of pyarrow was applied after its repetition](overtaken-attempt-applied-twice.md)
+- [`get -r --delete` deleted the last copy of a renamed, unavailable file](download-deleted-last-copy.md)
+- [`get -r --force` replaced a save between its start and its scan](forced-download-replaced-save-before-scan.md)

@@ -19,7 +19,8 @@ The start mark has a version by which the call had begun. A read after it finds 
 
 **Tests.** `TestS3/interrupted-attempt` and `refused-attempt`.
 
-**Cost.** An upload of over a second adds one version, and a repeated PutObject or CopyObject adds two and a read. A repeated overwrite now keeps its start through an outage, so after a restart of all members it can be refused as unavailable, like any write that waits that long.
+**Cost.** An upload of over a second adds one version, and a repeated PutObject or CopyObject adds two and a read.
 
 **Open.** An overloaded gateway leaves no mark for an attempt that it refuses (`TestKnownBugRepetitionOfARefusalAtAnotherGatewayBeginsAnew`), because a commit for each refusal would add to the overload.
+Its own memory of that attempt ends with the members' logs ([why](repetition-outlasted-logs.md)).
 A gateway that dies in an attempt's first second leaves none either; no other process has seen that attempt. A deletion before the start mark gives no conflict.

@@ -39,6 +39,8 @@ type Download struct {
 	*Transfer
 	// IsLocalEdit leaves the Bases as they are, so that the next upload stores what this download writes.
 	IsLocalEdit bool
+	// StartedAt is when the command began. Policy.Force does not discard a local change since then.
+	StartedAt time.Time
 
 	// root confines every write, also against symbolic links.
 	root         *os.Root
@@ -52,7 +54,7 @@ type Download struct {
 
 // FetchFiles carries out the actions of files, or with isDryRun only lists them.
 func (d *Download) FetchFiles(ctx context.Context, files []*plan.File, isDryRun bool) error {
-	if err := d.excludeOpenFiles(files); err != nil {
+	if err := d.excludeBusyFiles(files); err != nil {
 		return err
 	}
 	if isDryRun {
@@ -117,23 +119,47 @@ func (d *Download) writeFiles(ctx context.Context, files []*plan.File, directori
 	if err := d.fetchFiles(ctx, files, fs.ModeSymlink); err != nil {
 		return err
 	}
+	if d.Group.Summary.UnavailableCount > 0 && d.Policy.Delete {
+		// A local file may be the last copy of one that was renamed to an unavailable one.
+		d.Group.Progress.PrintMessage("nothing is deleted, because the content of some files is unavailable")
+		return nil
+	}
 	return d.deleteFiles(ctx, files, false)
 }
 
-// excludeOpenFiles turns the download or deletion of each file that is open for writing into a conflict.
+// excludeBusyFiles turns the download or deletion of each file with a checkNotBusy error into a conflict.
 // If a change of file type would delete such a file, the whole command fails, because other transfers depend on that deletion.
-func (d *Download) excludeOpenFiles(files []*plan.File) error {
+func (d *Download) excludeBusyFiles(files []*plan.File) error {
 	for _, file := range files {
-		if d.Policy.Force || !file.NeedsWrite() || file.Local == nil || !file.Type.IsRegular() || !localfs.IsOpenForWriting(file.LocalPath) {
+		err := d.checkNotBusy(file)
+		if err == nil {
 			continue
 		}
 		if file.IsDeletion() && file.ReplacedName != "" {
-			return fmt.Errorf("%w: %s: %w", ErrConflict, d.GetLocalPath(file.Name), localfs.ErrOpenForWriting)
+			return fmt.Errorf("%w: %s: %w", ErrConflict, d.GetLocalPath(file.Name), err)
 		}
 		file.Action = plan.Conflict
-		d.Group.ReportConflict(d.GetLocalPath(file.Name), localfs.ErrOpenForWriting.Error())
+		d.Group.ReportConflict(d.GetLocalPath(file.Name), err.Error())
 	}
 	return nil
+}
+
+// checkNotBusy refuses a file that is open for writing or, with Policy.Force, was saved between the command's start and its scan.
+func (d *Download) checkNotBusy(file *plan.File) error {
+	if !file.NeedsWrite() || file.Local == nil || !file.Type.IsRegular() {
+		return nil
+	}
+	// A time in the future is from another clock. A command for which this one has waited has recorded its own changes.
+	changeTime := time.Unix(0, file.Local.ChangeTime)
+	isRecent := changeTime.After(d.StartedAt) && !changeTime.After(time.Now())
+	switch {
+	case d.Policy.Force && isRecent && (file.Base == nil || !file.Local.HasSameStat(&file.Base.Local)):
+		return localfs.ErrLocalEdit
+	case !d.Policy.Force && localfs.IsOpenForWriting(file.LocalPath):
+		return localfs.ErrOpenForWriting
+	default:
+		return nil
+	}
 }
 
 // deleteBasesOfAbsentFiles keeps a later put -r --delete from taking a file that this command fails to fetch for a local deletion.
