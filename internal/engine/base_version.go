@@ -23,8 +23,8 @@ type BaseVersion struct {
 	// allocation is zero unless a read has found the version.
 	allocation cluster.AllocationID
 	found      coordinator.Base
-	// hasNewerFile means that the read has found a file from above that version at its path.
-	hasNewerFile bool
+	// hasFile means that the read has found a file at its path, and hasNewerFile one from above that version.
+	hasFile, hasNewerFile bool
 	// locations take the write's new blobs.
 	locations []history.Location
 }
@@ -54,7 +54,8 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 			return ErrAllocationNotFound
 		}
 		base = BaseVersion{startedAt: startedAt, allocation: id, found: read.Base, locations: read.Answer.Locations}
-		base.hasNewerFile = read.Answer.File != nil && read.Answer.File.Version > read.Base.Version
+		base.hasFile = read.Answer.File != nil
+		base.hasNewerFile = base.hasFile && read.Answer.File.Version > read.Base.Version
 		return nil
 	})
 	return base, err

@@ -13,37 +13,37 @@ import (
 
 // All attempts of a client's call begin with the first, and the process that has received that one may be gone.
 // So an attempt that may never reach its commit leaves marks at the members. A mark is a canceled request with a derived ID:
-// it changes no file, and a further commit of it repeats its result, unless that commit has a higher attempt number.
+// it changes no file, and each further commit of it returns the version of the first.
 const (
 	// startMark has a version at which the call had begun.
 	startMark = 1 + iota
-	// overlapMark has the attempt number allAttempts if a file was stored at the path between the call's start and that version.
+	// overlapMark precedes searchMark if a file was stored at the path between the call's start and that version.
 	overlapMark
-
-	allAttempts = math.MaxUint32
+	// searchMark precedes each search for overlapMark, because a search leaves that mark too.
+	searchMark
 )
 
-func (c Call) commitMark(ctx context.Context, path string, caller Caller, mark uint64) (result history.Result, err error) {
-	caller.RequestID.Origin ^= mark
-	ctx = WithCommitCheck(ctx, func() (Caller, error) { return caller, nil })
-	if result, err = c.commitToName(ctx, makeCancellation(path)); errors.Is(err, errRequestCanceled) {
-		return result, nil
+func (c Call) commitMark(ctx context.Context, path string, requestID cluster.UniqueID, mark uint64) (version uint64, err error) {
+	requestID.Origin ^= mark
+	ctx = WithCommitCheck(ctx, func() (Caller, error) { return Caller{RequestID: requestID}, nil })
+	result, err := c.commitToName(ctx, makeCancellation(path))
+	if !errors.Is(err, errRequestCanceled) {
+		return 0, err
 	}
-	return result, err
+	return result.Version, nil
 }
 
 // markStart returns this attempt's base version, and the version of the start mark, which another attempt may have left.
 func (c Call) markStart(ctx context.Context, path string, requestID cluster.UniqueID) (base BaseVersion, startVersion uint64, err error) {
-	start, err := c.commitMark(ctx, path, Caller{RequestID: requestID}, startMark)
-	if err != nil {
+	if startVersion, err = c.commitMark(ctx, path, requestID, startMark); err != nil {
 		return base, 0, err
 	}
 	// The read follows the mark, so it finds each file that the mark does not precede.
 	base, err = c.readBaseVersion(ctx, path, c.getStartTime())
 	if err == nil && base.hasNewerFile && !base.found.IsUncertain {
-		_, err = c.commitMark(ctx, path, Caller{RequestID: requestID, Attempt: allAttempts}, overlapMark)
+		_, err = c.commitMark(ctx, path, requestID, overlapMark)
 	}
-	return base, start.Version, err
+	return base, startVersion, err
 }
 
 // MarkCallStart records in the background that the call requestID, which writes path, began at the handle's start time.
@@ -57,9 +57,13 @@ func (h *Handle) MarkCallStart(path string, requestID cluster.UniqueID) {
 	})
 }
 
-// BeginRepeatedWrite is BeginWrite for a repetition by caller. It begins no later than any attempt that has left its marks.
-func (c Call) BeginRepeatedWrite(ctx context.Context, path string, caller Caller) (*Handle, error) {
-	base, startVersion, err := c.markStart(ctx, path, caller.RequestID)
+// BeginRepeatedWrite is BeginWrite for a repetition of the call requestID. It begins no later than any attempt that has left its marks.
+func (c Call) BeginRepeatedWrite(ctx context.Context, path string, requestID cluster.UniqueID) (*Handle, error) {
+	base, startVersion, err := c.markStart(ctx, path, requestID)
+	if err != nil {
+		return nil, TranslateError(err)
+	}
+	searchVersion, err := c.commitMark(ctx, path, requestID, searchMark)
 	if err != nil {
 		return nil, TranslateError(err)
 	}
@@ -67,10 +71,10 @@ func (c Call) BeginRepeatedWrite(ctx context.Context, path string, caller Caller
 	if !begun.base.hasVersion() {
 		begun.base = base
 	}
-	switch overlap, err := c.commitMark(ctx, path, caller, overlapMark); {
+	switch overlapVersion, err := c.commitMark(ctx, path, requestID, overlapMark); {
 	case err != nil:
 		return nil, TranslateError(err)
-	case overlap.IsRepetition:
+	case overlapVersion < searchVersion:
 		begun.base.found = coordinator.Base{}
 	case startVersion <= begun.base.found.Version:
 		// No write in the mark's batch was acknowledged before the mark.
@@ -92,14 +96,14 @@ func (c Call) BackdateWrite(ctx context.Context, path string, startedAt time.Tim
 }
 
 // BeginUncertainWrite returns the handle for a write that may have begun before its start time, at any time between from and until.
-// A file that was stored in that period may or may not overlap it, so replacing that file gives ErrBaseUncertain.
+// A change of path in that period may or may not overlap it, and so gives ErrBaseUncertain.
 func (c Call) BeginUncertainWrite(ctx context.Context, path string, from, until time.Time) (*Handle, error) {
 	late, err := c.readBaseVersion(ctx, path, until)
 	if err != nil || late.hasNewerFile {
 		return c.Handle, TranslateError(err)
 	}
 	early, err := c.readBaseVersion(ctx, path, from)
-	if err != nil || (path != "" && !early.hasNewerFile) {
+	if err != nil || (early.hasFile && !early.hasNewerFile) {
 		return c.Handle, TranslateError(err)
 	}
 	begun := *c.Handle
@@ -110,7 +114,7 @@ func (c Call) BeginUncertainWrite(ctx context.Context, path string, from, until 
 // CancelCall is CancelAttempts for the later attempts too.
 func (c Call) CancelCall(ctx context.Context, path string, requestID cluster.UniqueID) error {
 	return c.CancelAttempts(WithCommitCheck(ctx, func() (Caller, error) {
-		return Caller{RequestID: requestID, Attempt: allAttempts}, nil
+		return Caller{RequestID: requestID, Attempt: math.MaxUint32}, nil
 	}), path)
 }
 

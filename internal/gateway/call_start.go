@@ -7,7 +7,6 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // A call begins with the first byte of its first attempt, and conflicts with every save since.
@@ -58,8 +57,8 @@ func (h *handler) serveFromCallStart(r *request, route *route) error {
 	if route.permission != writeBucket {
 		return route.serve(h, r)
 	}
-	// ffmpeg would neither see a refusal nor repeat the write, so it counts from its last packet.
-	if period := r.UncertainPeriod; period.Start.Before(period.End) && !r.isFromFFmpeg() {
+	// ffmpeg would neither see a refusal nor repeat the write, so it counts from its last packet. An upload has its own start.
+	if period := r.UncertainPeriod; period.Start.Before(period.End) && !r.isFromFFmpeg() && !r.hasParameter("uploadId") {
 		begun, err := r.getHandle().BeginCall().BeginUncertainWrite(r.ctx, r.key, period.Start, period.End)
 		if err != nil {
 			return err
@@ -78,7 +77,7 @@ func (h *handler) serveFromCallStart(r *request, route *route) error {
 		return route.serve(h, r)
 	}
 	if r.attempt > 1 {
-		begun, err := r.getHandle().BeginCall().BeginRepeatedWrite(r.ctx, r.key, engine.Caller{RequestID: r.requestID, Attempt: r.attempt})
+		begun, err := r.getHandle().BeginCall().BeginRepeatedWrite(r.ctx, r.key, r.requestID)
 		if err != nil {
 			return err
 		}

@@ -17,10 +17,10 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
-// beginFirstAttempt returns once the first gateway waits for the rest of the body. drop closes the connection.
-func (f *fixture) beginFirstAttempt(key string) (drop func()) {
+// beginStalledPut returns once the gateway waits for the rest of the body. drop closes the connection.
+func (f *fixture) beginStalledPut(key string) (drop func()) {
 	sockets, done := make(chan *net.TCPConn), make(chan struct{})
-	sender := f.asAttempt(1).withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+	sender := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
 		var text bytes.Buffer
 		request.Header.Set("Expect", "100-continue")
 		writeErr := request.Write(&text)
@@ -73,7 +73,7 @@ func testRepetitionBeginsWithAnInterruptedAttempt(f *fixture) {
 		{"stalled-after-save", false, true, false},
 	} {
 		f.mustPut(test.key, makeData(1))
-		drop := f.beginFirstAttempt(test.key)
+		drop := f.asAttempt(1).beginStalledPut(test.key)
 		if test.isSavedEarly {
 			f.mustPut(test.key, makeData(3))
 		}
@@ -94,6 +94,13 @@ func testRepetitionBeginsWithAnInterruptedAttempt(f *fixture) {
 		}
 		drop()
 	}
+}
+
+func testProxysCopyOfARepetitionHasNoConflict(f *fixture) {
+	f.mustPut("file", makeData(1))
+	stalled := f.asAttempt(2).withOptions(func(options *s3.Options) { options.BaseEndpoint = &f.cluster.GetManifest().S3Endpoints[0] })
+	defer stalled.beginStalledPut("file")()
+	f.asAttempt(2).mustPut("file", makeData(2))
 }
 
 func testRepetitionBeginsWithARefusedAttempt(f *fixture) {
@@ -148,7 +155,8 @@ func TestKnownBugRepetitionOfARefusalAtAnotherGatewayBeginsAnew(t *testing.T) {
 // The kernel has the same bytes and the same arrival time as for a request that was sent at once, after the save.
 func testGradualArrivalInAPauseReplacesNoSave(f *fixture) {
 	f.mustPut("unchanged", makeData(1))
-	for _, key := range []string{"unchanged", "saved"} {
+	f.mustPut("deleted", makeData(1))
+	for _, key := range []string{"unchanged", "saved", "deleted"} {
 		slow := f.asAttempt(1).withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
 			var text bytes.Buffer
 			require.NoError(f, request.Write(&text))
@@ -157,12 +165,16 @@ func testGradualArrivalInAPauseReplacesNoSave(f *fixture) {
 			_, err := socket.Write(text.Next(text.Len() - 1))
 			require.NoError(f, err)
 			time.Sleep(overlapMargin)
-			f.withSecondGateway().mustPut("saved", makeData(len(key)))
+			if key == "deleted" {
+				require.NoError(f, f.withSecondGateway().deleteKey(key))
+			} else {
+				f.withSecondGateway().mustPut("saved", makeData(len(key)))
+			}
 			time.Sleep(overlapMargin)
 			_, err = text.WriteTo(socket)
 			return err
 		})
-		if _, err := slow.put(key, makeData(2), s3.PutObjectInput{}); key == "saved" {
+		if _, err := slow.put(key, makeData(2), s3.PutObjectInput{}); key != "unchanged" {
 			f.requireError(err, http.StatusServiceUnavailable, "ServiceUnavailable")
 		} else {
 			require.NoError(f, err)

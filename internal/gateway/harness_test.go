@@ -60,7 +60,7 @@ func TestS3(t *testing.T) {
 		{"interrupted-attempt", testRepetitionBeginsWithAnInterruptedAttempt}, {"refused-attempt", testRepetitionBeginsWithARefusedAttempt},
 		{"gradual-arrival", testGradualArrivalInAPauseReplacesNoSave}, {"hidden-attributes", testMetadataCopyKeepsHiddenAttributes},
 		{"reused-invocation", testReusedInvocationIDBeginsANewCall}, {"duplicated-refusal", testRefusalHoldsForAProxysCopy},
-		{"overtaken-attempt", testOvertakenAttemptOfCppIsNotApplied},
+		{"overtaken-attempt", testOvertakenAttemptOfCppIsNotApplied}, {"copied-repetition", testProxysCopyOfARepetitionHasNoConflict},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

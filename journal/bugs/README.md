@@ -258,3 +258,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A delayed first attempt of pyarrow was applied after its repetition](overtaken-attempt-applied-twice.md)
 - [`get -r --delete` deleted the last copy of a renamed, unavailable file](download-deleted-last-copy.md)
 - [`get -r --force` replaced a save between its start and its scan](forced-download-replaced-save-before-scan.md)
+- [After a restore of an inner working copy, `put -r --delete` deleted a newer file](inner-restore-deleted-newer-file.md)
+- [A proxy's copy of a repetition got a false conflict](copied-repetition-false-conflict.md)
+- [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)

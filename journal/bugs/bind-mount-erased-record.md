@@ -6,7 +6,7 @@ Found by an independent test of the clients, by a model.
 
 **Cause.** The job saw no parent, and began its own record. The merge took each outer entry below `shots` for one of another directory, and deleted it.
 
-**Fix.** An outer entry moves to the inner record unless that has a later one: all of them if the directory's identity is the recorded one, and otherwise those whose files exist.
+**Fix.** An outer entry moves to the inner record if that lacks it and its file exists. Keeping all entries of the same directory [deleted a newer file](inner-restore-deleted-newer-file.md).
 A command on `shots` itself had used only the inner record, so it now starts from the outermost one, and merges too.
 
 **Test.** `TestCommandThroughABindMountErasesNoEntry`.

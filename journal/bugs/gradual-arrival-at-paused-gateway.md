@@ -9,8 +9,8 @@ Found by an independent test of S3 calls, by a model, and listed as an assumptio
 **Fix.** `TCP_INFO` counts the packets. If several have arrived and the gateway was paused, the start is uncertain within that pause. Replacing a file from that period is then refused as unavailable, and the whole call is canceled, so that no repetition replaces it.
 The check for a body reads without waiting.
 
-**Failed attempt.** Treating every change since the start of the pause as uncertain refused a sequential save that arrived within 50 ms of its end (`TestS3/repeated-checksums`), and gave an abandoned part 503 instead of 409. Only a file from the pause itself counts now.
+**Failed attempt.** Treating every change since the start of the pause as uncertain refused a sequential save that arrived within 50 ms of its end (`TestS3/repeated-checksums`), and gave an abandoned part 503 instead of 409. Only a file from the pause itself counts now, or [a deletion](paused-gateway-missed-deletion.md).
 
-**Test.** `TestS3/gradual-arrival`. `TestS3/unanswered-expectation` now expects 503 for a save that precedes the header within the pause, which the gateway cannot tell from this bug.
+**Test.** `TestS3/gradual-arrival`. `TestS3/unanswered-expectation` now expects 503 for a save that precedes the header within the pause, which the gateway cannot tell from this bug. A second reader rightly calls that weaker: it is the cost below.
 
 **Cost.** That sequential save fails, and its user must repeat it. A request from a pause takes up to two more reads. Pauses below 0.5 s count as a delay in the network, and ffmpeg, which would not see the refusal, counts from its last packet.

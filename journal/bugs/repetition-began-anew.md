@@ -19,7 +19,7 @@ The start mark has a version by which the call had begun. A read after it finds 
 
 **Tests.** `TestS3/interrupted-attempt` and `refused-attempt`.
 
-**Cost.** An upload of over a second adds one version, and a repeated PutObject or CopyObject adds two and a read.
+**Cost.** An upload of over a second adds one version, and a repeated PutObject or CopyObject adds three and a read.
 
 **Open.** An overloaded gateway leaves no mark for an attempt that it refuses (`TestKnownBugRepetitionOfARefusalAtAnotherGatewayBeginsAnew`), because a commit for each refusal would add to the overload.
 Its own memory of that attempt ends with the members' logs ([why](repetition-outlasted-logs.md)).

@@ -2,7 +2,6 @@ package record
 
 import (
 	"context"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -55,22 +54,14 @@ func (r *Record) findOwner(ctx context.Context, directory string) error {
 	return inner.deleteBucket()
 }
 
-// moveOuterEntries gives inner the entries that outer has for its directory, unless it has later ones.
-// If that is another directory with the same path, such as a new disk, they describe only the files that were copied to it.
+// moveOuterEntries gives inner the entries that only outer has, for the files that exist. The directory may be a new disk
+// or a backup that never had the others, so their absence is no deletion.
 func (r *Record) moveOuterEntries(outer, inner *store) {
-	entries, isSameDirectory := map[string]*value{}, false
-	depth := strings.Count(inner.directory[len(outer.directory):], "/")
 	for key, entry := range outer.values {
 		if len(key) > len(inner.directory) && isWithin(plan.GetParentName(key), inner.directory) {
-			index := len(entry.parents) - 1 - depth
-			isSameDirectory = isSameDirectory || (index >= 0 && entry.parents[index] == r.statDirectory(inner.directory).Identity)
-			entries[key] = entry
-			outer.setValue(key, nil)
-		}
-	}
-	for key, entry := range entries {
-		if inner.values[key] == nil && (isSameDirectory || r.describesCopy(key, entry)) {
-			inner.setValue(key, entry)
+			if outer.setValue(key, nil); inner.values[key] == nil && r.describesCopy(key, entry) {
+				inner.setValue(key, entry)
+			}
 		}
 	}
 }

@@ -62,6 +62,15 @@ func TestCommandThroughABindMountErasesNoEntry(t *testing.T) {
 	}
 }
 
+func TestRestoredInnerRecordGetsNoEntryOfAnAbsentFile(t *testing.T) {
+	root := createTree(t, "shots/old", "shots/new")
+	recordFiles(t, openRecord(t, makeLocation(root+"/shots", "shots/"), Create), "old")
+	require.NoError(t, os.Rename(root+"/shots/.ostraka", root+"/backup"))
+	recordFiles(t, openRecord(t, makeLocation(root, ""), Create), "shots/old", "shots/new")
+	require.NoError(t, errors.Join(os.Rename(root+"/backup", root+"/shots/.ostraka"), os.Remove(root+"/shots/new")))
+	require.Equal(t, []string{"shots/old"}, listEntryNames(t, openRecord(t, makeLocation(root, ""), Create)))
+}
+
 func TestNewDiskGetsTheEntriesOfItsFiles(t *testing.T) {
 	root := createTree(t, "disk/copied", "disk/other", "disk/absent")
 	location := makeLocation(root, "")
