@@ -12,7 +12,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [bugs](bugs/README.md) | One entry for each fixed bug |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost together |
 | [model-check-of-fixes](model-check-of-fixes.md) | The changed protocol rules in the model |
-| [unmerged-work](unmerged-work.md) | What was kept of a change that CI refused |
+| [unmerged-work](unmerged-work.md) | What was kept of two changes that CI refused |
 
 ## Protocol and history
 
@@ -133,6 +133,10 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
 | [independent-test-placement](independent-test-placement.md) | An attempt to make a recovery of the controllers lose data | Current |
 | [independent-test-snapshots](independent-test-snapshots.md) | An attempt to break snapshots and watches | Current |
+| [independent-test-call-start](independent-test-call-start.md) | An attempt to break the fixes of S3 calls and working copies | Record |
+| [independent-test-format-3-operator](independent-test-format-3-operator.md) | An attempt to break that release's upgrades, drains and two devices | Record |
+| [independent-test-format-3-clients](independent-test-format-3-clients.md) | An attempt to break that release's S3 gateway, CLI and Go client | Record |
+| [independent-test-format-3-core](independent-test-format-3-core.md) | A recorded check of the format 3 release, and an attempt to break its core | Record |
 
 ## Measurements
 

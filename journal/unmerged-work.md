@@ -1,4 +1,6 @@
-# What was kept of an unmerged change
+# What was kept of two unmerged changes
+
+## On top of format 2
 
 A change of 31,000 lines on top of the format 2 release failed CI, on [a port collision](bugs/test-port-collision.md). It mixed features, speed work and
 bug fixes, and it changed format 2, which had been released meanwhile.
@@ -26,3 +28,32 @@ The tests that open clusters killed under load were kept too.
 
 Left out as features or speed work: group splits, balancing by bytes, usage lists, wide batches, one-round staging, admission control, ranged reads, the cache of
 large files, direct index lookups, the soak test, and the additions to the load generator.
+
+## On top of format 3
+
+A second change, of about 34,000 lines, failed CI three times, each time for one or two cluster tests. Commit 656c6375 has its last state, and the next commit returns to the release, ddfcc8e.
+
+**Its features and speed work are only in that commit**, each with its journal entry: the mirror, roles and prefix grants, the audit log, encrypted secrets, relocation, pins of open files, a pushed `watch`, accepts above a gap, frames in two rounds, and the work on small operations, hard disks and the mount's speed.
+
+The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 still showed their bug, 4 did not finish their setup, and 15 passed once:
+`client_hard_linked_copy_shares_record`, `core_refusal_waits_anew_for_undecided_write`, `core_three_old_disks_roll_back_fast_path_save`, `core_long_wait_at_home_exhausts_write_deadline`, `library_new_raft_log_needs_128_mib`, `mount_open_after_listing_misses_append`, `mount_open_follows_replaced_link`, `mount_open_beside_stat_misses_append`, `operator_created_allocation_is_denied_after_recovery`, `operator_revoked_first_admin_key_creates_admin_key`, `record_takeover_gives_false_conflict`, `s3_ffmpeg_put_refused_behind_connection_pool`, `spread_put_exceeds_failure_deadline`, `storage_range_copy_keeps_whole_source`, `stress_random_writes_make_close_download_file_many_times`.
+
+| Bug that the change had found | Outcome on main |
+|---|---|
+| Prunes stalled the members; slow rounds lost their ballots; a call had several deadlines | Fixed: [prunes](bugs/prunes-stall-members.md), [ballots](bugs/slow-rounds-lose-ballots.md), [deadline](bugs/call-deadline.md) |
+| ffmpeg's saves behind a connection pool; a repetition after a truncated attempt; a proxy's copy of a refused attempt | Fixed: [pool](bugs/ffmpeg-behind-connection-pool.md), [repetition](bugs/repetition-began-anew.md), [copy](bugs/refused-write-applied-by-proxy-copy.md) |
+| An abandoned HTTPS write, whose alert hides its arrival | Covered by [the rule for several packets](bugs/gradual-arrival-at-paused-gateway.md), by reading |
+| A FIN hid 50 ms; a pruned read was "not found" | Fixed: [FIN](bugs/close-advanced-arrival-time.md), [read](bugs/pruned-read-denied-key.md) |
+| `cp -al` shared a record; `--no-record` skipped the trash; a full disk deleted an edit; a merged trash was unseen; `put -r --force` replaced later saves | Fixed: [record](bugs/hard-linked-record.md), [no record](bugs/download-without-record-skipped-trash.md), [full disk](bugs/full-disk-emptied-edit-from-trash.md), [merged](bugs/merged-trash-unseen.md), [force](bugs/forced-upload-replaced-later-save.md) |
+| An open missed an append or a replaced link; another process's save advanced a base; a revoked first admin key created a key; a creation on too few members; a false conflict in a recovery; the first write to a paused home | Known bugs of the release too. See [the index](bugs/README.md) |
+| A working copy takes an equal MD5 for equal content | Open. That change's fix adds a digest to the Go client's API |
+| rclone deletes a later save; a repeated revocation is "not found"; `watch` from before a grant waits; nearly full members stall deletions; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
+| Bugs of the mirror, roles, the audit log, pins, relocation, gaps and the purge | Main lacks those features |
+
+These have **not been checked on main** yet. Most have a `TestKnownBug` test or a paragraph in that commit:
+
+- S3: a repetition reaches a recreated bucket; superseded frames of ffmpeg fill their bucket's share; a pipelined request begins late.
+- Working copies: a late write to a trashed file with another hard link; two copies merged by `rsync --update`.
+- The mount: a `chmod` made an overlapping open stale; disjoint locked ranges conflict; a cached read under a lock gives a false conflict; a direct read misses appends.
+- The controllers: an adoption is undone by a restore; a backup of empty controllers admits no node; a later recovery renames the remaining claimant; a revoked key pauses repair (its script's setup failed on main); a deleted allocation is listed again, and a drain is undone, after a restore.
+- Nodes: a lost file's timeout does not restart; a full member cannot store a deleted allocation's last records; an unsealed pack is logged as damaged; a data group needs the controllers for an unknown key.

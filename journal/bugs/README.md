@@ -1,4 +1,4 @@
-# Bugs of the format 2 release
+# Bugs
 
 Each entry has who found the bug, its cause, its fix, its test and its cost. The scripts that they name belong to the independent tests; only those of
 [open bugs](../../README.md#known-issues) are in this repository.
