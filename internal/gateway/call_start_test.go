@@ -75,6 +75,7 @@ func testRepetitionBeginsWithAnInterruptedAttempt(f *fixture) {
 		f.mustPut(test.key, makeData(1))
 		drop := f.asAttempt(1).beginStalledPut(test.key)
 		if test.isSavedEarly {
+			time.Sleep(overlapMargin)
 			f.mustPut(test.key, makeData(3))
 		}
 		if test.isDropped {
