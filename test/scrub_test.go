@@ -124,7 +124,7 @@ func TestScrub(t *testing.T) {
 		requireExitCode(t, exitFailure, result)
 		require.Contains(t, result.Stdout, "film/inline (current file)")
 		require.Contains(t, c.MustRun("status"), "film/inline (current file)")
-		require.Contains(t, c.MustRun("status"), "1 current files or upload parts, 0 earlier versions")
+		require.Contains(t, c.MustRun("status"), "1 current files, snapshot files or upload parts, 0 earlier versions")
 		_, _, err := c.NewClient().Allocation("film").Get(t.Context(), "inline")
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		requireFiles(t, c, "film", map[string][]byte{"staged": contents["staged"]})

@@ -69,6 +69,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A force skipped two checks of a recovery](force-skips-verification.md)
 - [Two forced recoveries issued the same IDs](forced-recoveries-share-ids.md)
 - [A forced recovery confirmed outdated groups](forced-recovery-confirms-groups.md)
+- [A node that had handed over a slot reported stalled pruning for good](former-member-reports-stalled-pruning.md)
 - [A malformed forwarded write took 90 times its size](forwarded-write-memory.md)
 - [Three full members and one down stopped deletions](full-members-block-deletions.md)
 - [A full node could not free space](full-nodes.md)
@@ -149,6 +150,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [rclone drops the permissions of directories](rclone-directory-permissions.md)
 - [rclone repeats an upload after a conflict, and replaces the other save](rclone-repeats-conflict.md)
 - [A node with a read-only hard disk restarted forever, and was healthy in between](read-only-hard-disk.md)
+- [A readable copy of a range was named as lost](readable-copy-named-as-lost.md)
 - [A rebalancing omitted promised moves, and overwrote a replacement](rebalancing-omissions.md)
 - [A rebalancing released members whose real disks were unmounted](rebalancing-released-incomplete-member.md)
 - [The last 32 rebuilds of a backlog lost their order](rebuild-order-dropped.md)
@@ -190,6 +192,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Slots moved to full nodes, and to a node whose files were deleted](slots-moved-to-unfit-nodes.md)
 - [A forced deletion outlasted its quorum by over 5 s](slow-forced-deletion.md)
 - [Slow rounds lost their ballots, and writes failed beside a quorum](slow-rounds-lose-ballots.md)
+- [The loss of a snapshot's file left the status healthy](snapshot-lost-file-expiring.md)
 - [A recovery did not end if stale nodes had registered first](stale-nodes-block-recovery.md)
 - [Stalled downloads held their read-ahead](stalled-downloads.md)
 - [A stalled reader of the log stopped a server](stalled-log-stops-server.md)
@@ -218,6 +221,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Fragments on an unmounted hard disk counted as lost, and a drain erased them](unmounted-fragments-count-as-lost.md)
 - [A node with an unmounted hard disk reported a capacity of 2 EiB](unmounted-hard-disk-capacity.md)
 - [A drain's copy escaped the throttle](unthrottled-copy.md)
+- [After an upgrade, a lagging member committed wrong stored bytes](upgrade-counts-usage-from-straggler.md)
 - [Disks of release 0.1.0 were misjudged as witnesses](upgrade-on-old-controllers.md)
 - [Uploads were listed by gateway, and a false source condition read as "not found"](upload-order-and-source-condition.md)
 - [Users' requests failed beside a prune or a change of settings](user-beside-admin-batch.md)

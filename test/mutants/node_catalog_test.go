@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 		{"node/scrub/content_comparison.go", "= cluster.MemberCount - cluster.WriteQuorum", "= 1"},
 	}},
 	{"lost-names-outlive-their-references", "internal/node/repair.TestLostPartIsNotNamedAfterItsUploadIsAborted", []edit{
-		{"node/rebuild/lost_files.go", "!history.HasReference(r.Store, lost.key, lost.blob)", "false"},
+		{"node/rebuild/lost_files.go", "slices.ContainsFunc(files.named, isRemoved)", "isRemoved == nil"},
 	}},
 	{"missed-stripe-awaits-a-sweep", "internal/engine/staging.TestMembersLearnOfAnIncompleteStripeAtOnce", []edit{
 		{"replication/coordinator/staging_repairer.go", "missed&^r.reported != 0", "false"},

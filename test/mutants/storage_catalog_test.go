@@ -15,6 +15,9 @@ var _ = registerMutants([]mutant{
 	{"serial-omits-the-moved-log", "internal/node/storage.TestOldBulkDeviceWithTheLastLogSegmentIsLostState", []edit{
 		{"node/storage/headroom.go", "if w.segment.device != w.segments.main {", "if false {"},
 	}},
+	{"covered-loss-is-dismissed", "internal/node/repair.TestLostStripeConcernsOnlyTheFilesThatCoverIt", []edit{
+		{"node/rebuild/lost_files.go", "hasAllReferences && !isCovered[lost.blob]", "hasAllReferences"},
+	}},
 	{"unmounted-fragment-is-lost", "internal/node/storage.TestUnmountedBulkDeviceKeepsItsFragmentsAndItsCapacity", []edit{
 		{"node/storage/errors.go", "errors.Is(err, fs.ErrNotExist)", "errors.Is(err, fs.ErrClosed)"},
 	}},

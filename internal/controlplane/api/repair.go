@@ -68,8 +68,10 @@ type UnrebuildableFile struct {
 	Allocation   string               `json:"allocation"`
 	AllocationID cluster.AllocationID `json:"allocation_id"`
 	Path         string               `json:"path"`
-	// Kind is "current file", "earlier version" or "upload part".
+	// Kind is "current file", "snapshot file", "earlier version" or "upload part".
 	Kind string `json:"kind"`
+	// Snapshot names one of those that keep a snapshot file.
+	Snapshot string `json:"snapshot,omitempty"`
 }
 
 // NodeRepair is the RepairReport of a named node.

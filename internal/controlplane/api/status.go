@@ -86,6 +86,9 @@ type GroupReport struct {
 // KindEarlierVersion is the UnrebuildableFile.Kind of content that only the history retains.
 const KindEarlierVersion = "earlier version"
 
+// KindSnapshotFile is the UnrebuildableFile.Kind of an earlier version that a snapshot keeps from expiring.
+const KindSnapshotFile = "snapshot file"
+
 // NodeReport is a node's answer to a status request.
 type NodeReport struct {
 	// Groups has an entry for each group of which the node is a member or the incoming node. A group without one is not healthy.

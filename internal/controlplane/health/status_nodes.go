@@ -165,7 +165,9 @@ func (b *statusBuilder) checkRepair() {
 	}
 	for _, file := range b.UnrebuildableFiles {
 		nextStep := "unless a node has a store that was set aside, write the file again, restore an earlier version, or delete it"
-		if file.Kind != api.KindCurrentFile {
+		if file.Kind == api.KindSnapshotFile {
+			nextStep = fmt.Sprintf("snapshot %q lacks this file; the finding becomes a notice once no snapshot keeps it", file.Snapshot)
+		} else if file.Kind != api.KindCurrentFile {
 			nextStep = "no current file needs this content; the finding ends when it expires, which a shorter --retention brings forward"
 		}
 		severity := api.HealthDegraded

@@ -12,7 +12,10 @@ func (c *Collector) ListPruneStalls() []scheduler.Stall {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for allocation, t := range c.trackers {
-		if t.isPruning {
+		if group, _ := c.findMembership(allocation.Group); group == nil {
+			// A former member never commits the prune that it awaits, so no task would remove the tracker.
+			c.removeTracker(allocation)
+		} else if t.isPruning {
 			stall.AddWait(allocation, now-t.progressUptime, t.lastError)
 		} else if t.keptCause != nil && t.rank == 0 {
 			stall.AddWait(allocation, now-t.keptUptime, t.keptCause)

@@ -26,6 +26,25 @@ func (c *Collector) runUsageCount(allocation cluster.AllocationID, done func(err
 		done(nil)
 		return
 	}
+	if state.Format == 0 {
+		c.upgradeFormat(allocation, state.Head.Version, done)
+		return
+	}
 	change := history.Change{Kind: history.ChangeCorrectUsage, Usage: new(history.ComputeUsageCorrection(snapshot, allocation, &state))}
 	c.submitChanges(allocation, state.Head.Version, []history.Change{change}, func(_ uint64, err error) { done(err) })
+}
+
+// upgradeFormat commits an empty change of the settings, and counts once this member has that batch.
+// Until then, the member may lack batches of an earlier format, and each of those changes what the usage omits.
+func (c *Collector) upgradeFormat(allocation cluster.AllocationID, head uint64, done func(error)) {
+	c.submitChanges(allocation, head, []history.Change{{Kind: history.ChangeSettings}}, func(version uint64, err error) {
+		if err == nil {
+			c.repairer.CatchUpThen(allocation, version, false, func() {
+				if c.repairer.Inventory.GetEntry(allocation).Version >= version {
+					c.usageCounts.Add(allocation, 0)
+				}
+			})
+		}
+		done(err)
+	})
 }

@@ -31,7 +31,7 @@ func TestUsageOfAnEarlierFormatIsCountedWithoutAWrite(t *testing.T) {
 	f := newFixtureOfAnEarlierFormat(t)
 	f.Clock.Advance(time.Hour)
 	require.Equal(t, history.Usage{StoredBytes: 7, IsCounted: true}, f.getState().Usage)
-	require.EqualValues(t, 2, f.getState().Head.Version)
+	require.EqualValues(t, 3, f.getState().Head.Version, "one upgrade and one correction")
 }
 
 func TestUsageOfAnEarlierFormatIncludesAWriteBeforeTheCount(t *testing.T) {

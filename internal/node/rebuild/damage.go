@@ -66,7 +66,8 @@ func (r *Rebuilder) reportDamage(allocation cluster.AllocationID, address wire.F
 	}
 }
 
-// runDamageSearch requests replacements for the reported fragments whose blobs the committed history names.
+// runDamageSearch requests replacements for the reported fragments that the committed history covers.
+// Members that search for a lost stripe beside those would otherwise keep each other searching.
 func (r *Rebuilder) runDamageSearch(allocation cluster.AllocationID, done func(scheduler.Outcome)) {
 	r.mutex.Lock()
 	addresses := r.damageReports[allocation]
@@ -85,10 +86,20 @@ func (r *Rebuilder) runDamageSearch(allocation cluster.AllocationID, done func(s
 	}
 	r.visitReferences(allocation, func(reference history.Reference) bool {
 		for _, extent := range reference.Extents {
+			first, end := extent.GetStripeRange()
+			var remaining []wire.FragmentAddress
 			for _, address := range byBlob[extent.Blob.ID] {
-				r.RequestReplacement(allocation, reference.Key, extent.Blob, address)
+				if first <= address.Stripe && address.Stripe < end {
+					r.RequestReplacement(allocation, reference.Key, extent.Blob, address)
+				} else {
+					remaining = append(remaining, address)
+				}
 			}
-			delete(byBlob, extent.Blob.ID)
+			if len(remaining) > 0 {
+				byBlob[extent.Blob.ID] = remaining
+			} else {
+				delete(byBlob, extent.Blob.ID)
+			}
 		}
 		return len(byBlob) > 0
 	})

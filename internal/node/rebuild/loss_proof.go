@@ -54,7 +54,7 @@ func (r *Rebuilder) isRemoved(holder cluster.SlotHolder) bool {
 	return r.Catalog.IsRemoved(holder.Node)
 }
 
-// proveLosses moves the proven ones among pass.suspects to pass.lostBlobs, and then calls done.
+// proveLosses moves the proven ones among pass.suspects to pass.losses, and then calls done.
 func (r *Rebuilder) proveLosses(allocation cluster.AllocationID, group *cluster.Group, pass *rebuildPass, done func()) {
 	p := &lossProof{rebuilder: r, allocation: allocation, pass: pass}
 	members := slices.DeleteFunc(r.ListPeers(group), r.isRemoved)
@@ -92,8 +92,8 @@ func (p *lossProof) selectLostBlobs() {
 	p.pass.isUndecided = false
 	for _, suspect := range suspects {
 		isRecoverable := canRebuild(suspect.possible|p.silent, slot)
-		if !isRecoverable && replica.IsBlobMissing(snapshot, p.allocation, suspect.id) {
-			p.pass.lostBlobs = append(p.pass.lostBlobs, suspect.lostBlob)
+		if !isRecoverable && replica.IsBlobMissing(snapshot, p.allocation, suspect.blob) {
+			p.pass.losses = append(p.pass.losses, suspect.lostStripes)
 		}
 	}
 }

@@ -60,9 +60,9 @@ type rebuildPass struct {
 	nextStripe                  uint32
 	isScanned, hasFailed        bool
 	hasRetained, isRetainedScan bool
-	// suspects are the blobs that seem lost. After a complete pass, a lossProof turns them into lostBlobs.
-	suspects  []suspectBlob
-	lostBlobs []lostBlob
+	// suspects are the stripes that seem lost. After a complete pass, a lossProof turns them into losses.
+	suspects []suspectStripes
+	losses   lossList
 	// lacksSources means that the pass has ended early, because too many sources are down.
 	lacksSources bool
 	// isUndecided means that the proof failed, because the node could not catch up.
@@ -156,7 +156,7 @@ func (r *Rebuilder) endPass(allocation cluster.AllocationID, state *rebuildState
 	if isComplete {
 		state.hasFailedPass.Store(pass.hasFailed && !pass.lacksSources)
 	}
-	if len(pass.lostBlobs) > 0 && !state.hasSeenLoss {
+	if len(pass.losses) > 0 && !state.hasSeenLoss {
 		// Earlier failures had other causes. A file is named only if a further pass agrees, since fragments may be in transit.
 		state.failureCount, state.hasSeenLoss = 0, true
 	}
@@ -293,9 +293,9 @@ func (r *Rebuilder) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (posit
 		if err != nil {
 			r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob.ID, "stripe", stripe.index, "error", err)
 			if errors.Is(err, erasure.ErrInconsistent) {
-				pass.addSuspect(&stripe.blob, 0)
+				pass.addSuspect(stripe, 0)
 			} else if possible := fetch.getPossibleSlots(stripe); !canRebuild(possible, slot) {
-				pass.addSuspect(&stripe.blob, possible)
+				pass.addSuspect(stripe, possible)
 			}
 			continue
 		}

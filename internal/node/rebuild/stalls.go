@@ -7,29 +7,13 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/node/scheduler"
-	"github.com/picoleta/ostraka/internal/replication/replica"
 )
-
-// lostBlob includes isSuperseded, so that a change of the blob's file changes the value.
-type lostBlob struct {
-	id           cluster.UniqueID
-	isSuperseded bool
-	// fragmentCount is the number that this node lacks.
-	fragmentCount uint32
-}
-
-// suspectBlob has a stripe that the fragments of the possible slots cannot rebuild.
-type suspectBlob struct {
-	lostBlob
-	possible cluster.SlotSet
-}
 
 // stalledRebuild describes an allocation whose last two complete passes have failed.
 type stalledRebuild struct {
-	// blobs is sorted by ID.
-	blobs []lostBlob
-	files lostFiles
-	since time.Duration
+	losses lossList
+	files  lostFiles
+	since  time.Duration
 	// isOutdated means that a fragment was found damaged after the pass, or that the pass was undecided.
 	isOutdated bool
 }
@@ -39,7 +23,7 @@ func (r *Rebuilder) IsBlobLost(allocation cluster.AllocationID, blob cluster.Uni
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	stalled := r.stalledRebuilds[allocation]
-	return stalled != nil && containsBlob(stalled.blobs, blob)
+	return stalled != nil && len(stalled.losses.findBlob(blob)) > 0
 }
 
 func (r *Rebuilder) isStalled(allocation cluster.AllocationID) bool {
@@ -66,18 +50,10 @@ func (r *Rebuilder) InvalidateStalls() {
 	}
 }
 
-func (p *rebuildPass) addSuspect(blob *replica.MissingBlob, possible cluster.SlotSet) {
-	// The stripes of one blob are consecutive.
-	isListed := len(p.suspects) > 0 && p.suspects[len(p.suspects)-1].id == blob.ID
-	if !isListed {
-		p.suspects = append(p.suspects, suspectBlob{lostBlob{blob.ID, blob.IsSuperseded, blob.FragmentCount}, possible})
-	}
-}
-
 // recordFailures takes the result of a complete pass. failureCount includes that pass.
 func (r *Rebuilder) recordFailures(allocation cluster.AllocationID, pass *rebuildPass, failureCount int) {
-	lostBlobs := pass.lostBlobs
-	slices.SortFunc(lostBlobs, func(a, b lostBlob) int { return a.id.Compare(b.id) })
+	losses := pass.losses
+	sortLosses(losses)
 	r.mutex.Lock()
 	previous := r.stalledRebuilds[allocation]
 	if failureCount < 2 {
@@ -88,18 +64,19 @@ func (r *Rebuilder) recordFailures(allocation cluster.AllocationID, pass *rebuil
 		return
 	}
 	stalled := &stalledRebuild{
-		blobs: lostBlobs, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided,
+		losses: losses, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided,
 	}
 	if previous != nil {
 		stalled.since = previous.since
 	}
-	hasSameBlobs := previous != nil && slices.Equal(previous.blobs, lostBlobs)
-	if hasSameBlobs && r.areFilesCurrent(allocation, &previous.files) {
+	hasSameLosses := previous != nil && slices.Equal(previous.losses, losses)
+	if hasSameLosses && r.areFilesCurrent(allocation, previous) {
 		stalled.files = previous.files
-	} else if len(lostBlobs) > 0 {
-		stalled.files = r.findFiles(allocation, lostBlobs)
+	} else if len(losses) > 0 {
+		stalled.files = r.findFiles(allocation, losses)
 	}
-	if !hasSameBlobs && len(lostBlobs) > 0 {
+	r.dismissUncoveredLosses(allocation, stalled.files.uncoveredBlobs, losses)
+	if !hasSameLosses && len(stalled.files.named) > 0 {
 		r.Logger.Error("files cannot be rebuilt; `ostraka status` names them", "allocation", allocation,
 			"needed_count", stalled.files.NeededCount, "earlier_version_count", stalled.files.EarlierVersionCount)
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -27,7 +26,7 @@ func (s *scrubStep) listRanges() {
 	for reference := range history.ScanReferences(s.view, s.cursor.allocation, nil) {
 		for _, extent := range reference.Extents {
 			if extent.Blob.ID.Compare(firstBlob) >= 0 {
-				first, end := erasure.CountStripes(extent.Offset+1)-1, erasure.CountStripes(extent.Offset+extent.Length)
+				first, end := extent.GetStripeRange()
 				isListed[stripeRange{extent.Blob, first, end}] = true
 			}
 		}

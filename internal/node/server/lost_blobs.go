@@ -34,25 +34,20 @@ func addFilesOfLostBlobs(report *api.NodeReport, reader kv.Reader, lost api.Lost
 		_, isFound := slices.BinarySearch(lost.Paths, history.MakeBlobPath(extent.Blob.ID))
 		return isFound
 	}
-	losses := api.AllocationLosses{Allocation: lost.Owner}
+	counts, snapshots := rebuild.LossCounts{}, history.LoadSnapshots(reader, lost.Owner)
 	for reference := range history.ScanReferences(reader, lost.Owner, nil) {
-		switch {
-		case time.Now().After(deadline):
+		if time.Now().After(deadline) {
 			return false
-		case !slices.ContainsFunc(reference.RemoteExtents, isLost):
-			continue
-		case reference.Kind == history.ReferenceSuperseded:
-			losses.LostEarlierVersions++
-		default:
-			losses.LostFiles++
 		}
-		if losses.LostFiles+losses.LostEarlierVersions <= rebuild.MaxUnrebuildableFiles {
-			file := api.UnrebuildableFile{AllocationID: lost.Owner, Path: reference.GetPath(), Kind: referenceKindNames[reference.Kind]}
-			report.UnrebuildableFiles = append(report.UnrebuildableFiles, file)
+		if !slices.ContainsFunc(reference.RemoteExtents, isLost) {
+			continue
+		}
+		if file := rebuild.DescribeLostFile(lost.Owner, &reference, snapshots); counts.CountFile(file) {
+			report.UnrebuildableFiles = append(report.UnrebuildableFiles, convertLostFile(file))
 		}
 	}
-	if losses.LossCounts != (api.LossCounts{}) {
-		report.Losses = append(report.Losses, losses)
+	if counts != (rebuild.LossCounts{}) {
+		report.Losses = append(report.Losses, convertLossCounts(lost.Owner, counts))
 	}
 	return true
 }

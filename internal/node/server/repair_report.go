@@ -1,7 +1,9 @@
 package server
 
 import (
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/node/rebuild"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -29,13 +31,23 @@ func (s *server) addRepairReport(report *api.NodeReport) {
 	}
 	report.Findings = append(report.Findings, s.listStallFindings()...)
 	for allocation, counts := range repairer.CountLosses() {
-		report.Losses = append(report.Losses, api.AllocationLosses{
-			Allocation: allocation, LossCounts: api.LossCounts{LostFiles: counts.NeededCount, LostEarlierVersions: counts.EarlierVersionCount},
-		})
+		report.Losses = append(report.Losses, convertLossCounts(allocation, counts))
 	}
 	for _, file := range repairer.GetUnrebuildableFiles() {
-		report.UnrebuildableFiles = append(report.UnrebuildableFiles, api.UnrebuildableFile{
-			AllocationID: file.Allocation, Path: file.Path, Kind: referenceKindNames[file.Kind],
-		})
+		report.UnrebuildableFiles = append(report.UnrebuildableFiles, convertLostFile(file))
 	}
+}
+
+func convertLossCounts(allocation cluster.AllocationID, counts rebuild.LossCounts) api.AllocationLosses {
+	return api.AllocationLosses{
+		Allocation: allocation, LossCounts: api.LossCounts{LostFiles: counts.NeededCount, LostEarlierVersions: counts.EarlierVersionCount},
+	}
+}
+
+func convertLostFile(file rebuild.UnrebuildableFile) api.UnrebuildableFile {
+	kind := referenceKindNames[file.Kind]
+	if file.Snapshot != "" {
+		kind = api.KindSnapshotFile
+	}
+	return api.UnrebuildableFile{AllocationID: file.Allocation, Path: file.Path, Kind: kind, Snapshot: file.Snapshot}
 }

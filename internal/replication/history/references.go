@@ -70,8 +70,15 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 
 // HasReference reports whether the Reference with key exists and refers to blob.
 func HasReference(reader kv.Reader, key []byte, blob Blob) bool {
-	file := decodeFile(reader.Get(key))
-	return file != nil && slices.ContainsFunc(file.Extents, func(extent Extent) bool { return extent.Blob == blob })
+	return slices.ContainsFunc(LoadExtents(reader, key), func(extent Extent) bool { return extent.Blob == blob })
+}
+
+// LoadExtents returns all extents of the Reference with key, or nil if it does not exist.
+func LoadExtents(reader kv.Reader, key []byte) []Extent {
+	if file := decodeFile(reader.Get(key)); file != nil {
+		return file.Extents
+	}
+	return nil
 }
 
 // GetSupersededExtents returns the local extents of the file that write retains as an earlier version, or nil for any other write.

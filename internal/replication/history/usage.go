@@ -52,7 +52,7 @@ func (a *applier) countRetainedBytes(difference int64) {
 	}
 }
 
-// applyCorrectUsage applies only the first correction. What the counts omit is constant, so each member computes the same at any version.
+// applyCorrectUsage applies only the first correction. From the first batch of format 3 on, what the counts omit is constant.
 func (a *applier) applyCorrectUsage(change *Change) Status {
 	if usage := &a.state.Usage; !usage.IsCounted {
 		usage.StoredBytes += change.Usage.StoredBytes
@@ -62,7 +62,7 @@ func (a *applier) applyCorrectUsage(change *Change) Status {
 	return StatusOK
 }
 
-// ComputeUsageCorrection returns what the usage in state omits. It reads all references of the allocation.
+// ComputeUsageCorrection returns what the usage in state omits. state must be of format 3. It reads all references of the allocation.
 func ComputeUsageCorrection(reader kv.Reader, allocation cluster.AllocationID, state *State) Usage {
 	correction := Usage{StoredBytes: -state.Usage.StoredBytes, RetainedBytes: -state.Usage.RetainedBytes}
 	isCounted := map[cluster.UniqueID]bool{}

@@ -56,6 +56,18 @@ func (r *Replica) RequestReplacement(blob history.Blob, stripe uint32) bool {
 	return true
 }
 
+// DismissMissing ends the repair of blob if it lacks exactly fragmentCount fragments, which no file may need. It deletes none.
+func (r *Replica) DismissMissing(blob cluster.UniqueID, fragmentCount uint32) {
+	t := r.beginTransaction()
+	missing := r.loadMissing(t, blob)
+	if r.header.Installing || missing.FragmentCount != fragmentCount {
+		t.release()
+		return
+	}
+	r.updateMissing(t, missing, 0)
+	r.writeTransaction(t)
+}
+
 // ConfirmDamage is RequestReplacement for a caller that found the damage without the replica's lock.
 // referenceKey is that of a history.Reference to blob in the present or an earlier committed state.
 // Only an absent fragment of an inline blob needs it.

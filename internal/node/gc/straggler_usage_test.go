@@ -1,0 +1,34 @@
+package gc_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+func TestUsageIsNotCountedFromAStateThatLacksBatchesOfAnEarlierFormat(t *testing.T) {
+	f := newFixtureOfAnEarlierFormat(t)
+	f.Clock.Advance(time.Second)
+	f.Nodes[responsibleNode].Node.GetRepairer().SetMaintenance(cluster.Maintenance{IsRepairPaused: true})
+	blob := f.client.StageBlob([]byte("missed"), cluster.AllSlots)
+	put := f.client.MakeChange(history.Change{Kind: history.ChangePut, Path: "b"})
+	put.Operation.Changes[0].Content = history.Content{Size: blob.Size, Staged: []history.Blob{blob}}
+	batch := &history.Batch{
+		Version: 2, Parent: f.Inspect(1, f.client.Allocation).Committed.Hash,
+		ID: put.Operation.ID, Ballot: cluster.Ballot{Epoch: 1}, Operations: []history.Operation{put.Operation},
+	}
+	request := &wire.RelayHistory{Allocation: f.client.Allocation, Batches: [][]byte{codec.Encode(batch)}}
+	for _, id := range f.Group.GetNodes() {
+		if id != responsibleNode {
+			require.NoError(t, f.client.CallNode(id, request, new(wire.StatusReply)))
+		}
+	}
+	f.Clock.Advance(time.Hour)
+	require.Equal(t, history.Usage{StoredBytes: 13, IsCounted: true}, f.getState().Usage)
+}

@@ -1,0 +1,10 @@
+# After an upgrade, a lagging member committed wrong stored bytes
+
+Found by an independent test, by a model: `operator_upgrade_counts_usage_from_straggler`. With repair paused during an upgrade, up to 7 of 20 allocations reported 8 MB for 12 MB for good, and saves passed their total quota.
+
+**Cause.** A member counts from its own state what batches before format 3 have stored. That amount is constant only from the first batch of format 3, and a straggler lacked earlier ones.
+
+**Fix.** A member counts only from a state of format 3. If its state is older, it commits an empty change of the settings, and catches up to that first.
+**Test:** `TestUsageIsNotCountedFromAStateThatLacksBatchesOfAnEarlierFormat`.
+
+**Cost.** An idle allocation gets two versions from the upgrade instead of one. Counts that are already wrong stay so, because only the first correction applies.
