@@ -31,6 +31,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A call to the controllers misjudged its attempts](controller-call-attempts.md)
 - [A controller on a full filesystem exited, and then discarded its state](controller-on-full-filesystem.md)
 - [Controllers lost their quorum, or did not regain it](controllers-lose-quorum.md)
+- [A node in a crash loop was never replaced](crash-loop-never-replaced.md)
 - [A creation was acknowledged although no node had its name](creation-without-members.md)
 - [A controller voted and answered with a damaged database or log](damaged-controller-state.md)
 - [A damaged staged fragment counted as a holder](damaged-holder.md)
@@ -153,6 +154,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A readable copy of a range was named as lost](readable-copy-named-as-lost.md)
 - [A rebalancing omitted promised moves, and overwrote a replacement](rebalancing-omissions.md)
 - [A rebalancing released members whose real disks were unmounted](rebalancing-released-incomplete-member.md)
+- [A rebuild filled a small flash device, and the node hung](rebuild-fills-flash.md)
 - [The last 32 rebuilds of a backlog lost their order](rebuild-order-dropped.md)
 - [A working copy used the record of another directory](record-of-another-directory.md)
 - [A recovery forgot a gateway that was down](recovery-forgets-gateway.md)
@@ -180,6 +182,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Valid copies and completions were refused, or lost their parts](s3-copies-and-completions.md)
 - [Fixed timeouts ended S3 transfers that advanced](s3-transfer-timeouts.md)
 - [s3fs stored wrong bytes after a truncation](s3fs-truncation.md)
+- [After the loss of its hard disk, a node with a large index never rebuilt](salvage-deadlocks-on-filled-flash.md)
 - [Three defects of the salvage](salvage.md)
 - [The scrub and `repair status` reported too little](scrub-and-repair-status.md)
 - [The scrub passed damaged fragments whose pages were cached](scrub-reads-page-cache.md)
@@ -193,6 +196,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A forced deletion outlasted its quorum by over 5 s](slow-forced-deletion.md)
 - [Slow rounds lost their ballots, and writes failed beside a quorum](slow-rounds-lose-ballots.md)
 - [The loss of a snapshot's file left the status healthy](snapshot-lost-file-expiring.md)
+- [An early rotation of the log could lose its headroom](sparse-rotation-loses-headroom.md)
 - [A recovery did not end if stale nodes had registered first](stale-nodes-block-recovery.md)
 - [Stalled downloads held their read-ahead](stalled-downloads.md)
 - [A stalled reader of the log stopped a server](stalled-log-stops-server.md)

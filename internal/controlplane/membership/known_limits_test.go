@@ -3,7 +3,6 @@ package membership
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,20 +24,6 @@ func TestKnownBugStoredConflictFreezesItsGroup(t *testing.T) {
 	require.NoError(t, step.StoreConfirmed(state.NewTransaction(s, nil)))
 	require.Empty(t, step.Updated, "the bug no longer shows")
 	t.Skip("known bug: no member of a group changes while it has a conflict that the format 2 release stored")
-}
-
-func TestKnownBugNodeInACrashLoopIsNeverReplaced(t *testing.T) {
-	s := newStatusScenario(t, 1, cluster.MemberCount, 1)
-	r, now := NewTimers(time.Hour), time.Now()
-	for range 10 {
-		s.view.Nodes[1].Up = true
-		r.updatePeriods(s.view, now)
-		s.view.Nodes[1].Up = false
-		r.updatePeriods(s.view, now.Add(time.Second))
-		now = now.Add(r.replaceAfter / 2)
-		require.Less(t, now.Sub(r.periods[1].start), r.replaceAfter, "the bug no longer shows")
-	}
-	t.Skip("known bug: each start of a node ends its downtime, however soon it exits again")
 }
 
 func TestKnownBugNoNodeProbesANodeWithoutASlot(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 // settlePeriod is how long a node must be up before it takes slots, so that nodes that join together are planned together.
 const settlePeriod = 10 * time.Second
 
+// stableUptimeDivisor gives the share of the replacement timeout for which a node must run to end its downtime: a minute by default.
+const stableUptimeDivisor = 30
+
 // replanInterval applies while nothing changes but the catalog.
 const replanInterval = 10 * time.Second
 
@@ -78,8 +81,11 @@ func NewTimers(replaceAfter time.Duration) *Timers {
 
 // livenessPeriod is the time since which a node has been up, or down.
 type livenessPeriod struct {
-	isUp  bool
+	isUp bool
+	// start of a period that is down precedes any short runs, so that a node in a crash loop is replaced.
 	start time.Time
+	// earlierDowntime is the length of the period before one that is up.
+	earlierDowntime time.Duration
 	// overfilledAt is the last time at which the node was low on space while it copied a slot.
 	overfilledAt time.Time
 }
@@ -88,8 +94,16 @@ type livenessPeriod struct {
 func (t *Timers) updatePeriods(view *state.Topology, now time.Time) {
 	isMassOutage := view.IsMassOutage()
 	for id, node := range view.Nodes {
-		if period, isKnown := t.periods[id]; !isKnown || period.isUp != node.Up || (isMassOutage && !node.Up) {
+		switch period, isKnown := t.periods[id]; {
+		case !isKnown || (isMassOutage && !node.Up):
 			t.periods[id] = livenessPeriod{isUp: node.Up, start: now}
+		case period.isUp == node.Up:
+		case node.Up:
+			t.periods[id] = livenessPeriod{isUp: true, start: now, earlierDowntime: now.Sub(period.start)}
+		case period.earlierDowntime > 0 && now.Sub(period.start) < t.replaceAfter/stableUptimeDivisor:
+			t.periods[id] = livenessPeriod{start: period.start.Add(-period.earlierDowntime)}
+		default:
+			t.periods[id] = livenessPeriod{start: now}
 		}
 	}
 }

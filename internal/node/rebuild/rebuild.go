@@ -188,7 +188,8 @@ func (r *Rebuilder) rebuildNextStripes(
 	}
 	limits := stepLimits{
 		r.Throttle.SelectLimit(wire.MaxRebuiltStripes, loadedStepStripes),
-		r.Throttle.SelectLimit(maxStepFragmentBytes, loadedStepFragmentBytes),
+		// The last stripe of a step exceeds this limit, and StoreRebuilt refuses a step that exceeds the budget.
+		int(min(int64(r.Throttle.SelectLimit(maxStepFragmentBytes, loadedStepFragmentBytes)), max(r.Store.GetMetadataBudget()/2, 1))),
 	}
 	byteCount := 0
 	var snapshot kv.Snapshot

@@ -53,7 +53,7 @@ func (s *inspectedStore) isForeignTo(node api.StoreOwner) bool {
 	return s.hasOwner() && s.owner != node
 }
 
-// dataDirectory decides which store a node runs on. It renames stores, and never deletes one.
+// dataDirectory decides which store a node runs on. Until the node has registered, it only renames stores.
 type dataDirectory struct {
 	path              string
 	options           storage.Options
@@ -168,6 +168,17 @@ func (d *dataDirectory) isOwnStore(store *inspectedStore, node api.StoreOwner) b
 	}
 	hasOtherOwner := slices.ContainsFunc(d.setAside, func(other inspectedStore) bool { return other.isForeignTo(node) })
 	return strings.HasPrefix(filepath.Base(store.path), unusableStorePrefix) && (store.isEmpty() || !hasOtherOwner)
+}
+
+// deleteIndex makes room for the index of the active store, with which the node must have registered. A salvage reads only the segments
+// of the node's store at path. The index also names the owner, so it stays if the store would not count as the node's own without it.
+func (d *dataDirectory) deleteIndex(path string, node api.StoreOwner) {
+	if !d.isOwnStore(&inspectedStore{path: path, damage: storage.ErrLostState}, node) {
+		return
+	}
+	if err := storage.DeleteIndex(path); err != nil {
+		d.options.Logger.Warn("cannot delete the index of a store that is set aside", "path", path, "error", err)
+	}
 }
 
 // listOwnerIDs returns the nodes of a cluster that may start on the directory, or nil if any may. The active store's is first.

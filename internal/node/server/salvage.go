@@ -117,10 +117,13 @@ type salvageProgress struct {
 	wasRebuilt    bool
 }
 
+// updateProgress also frees the space of the store's index, if the rebuild needs it.
 func (v *salvage) updateProgress() {
 	s := v.server
 	v.isRebuilt = false
+	isLowOnSpace := false
 	s.gate.run(func() {
+		isLowOnSpace = v.isOwn && s.disk.store.GetSpaceLevel() != kv.SpaceAvailable
 		groups := s.control.GetMap().Groups
 		completeCount := 0
 		v.isCaughtUp = true
@@ -138,6 +141,9 @@ func (v *salvage) updateProgress() {
 	})
 	if v.isRebuilt {
 		v.allowHandovers()
+	}
+	if isLowOnSpace {
+		s.directory.deleteIndex(v.path, api.GetStoreOwner(s.credentials))
 	}
 }
 

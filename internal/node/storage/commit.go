@@ -81,6 +81,7 @@ func (l *commitLog) commitPending() {
 			segmentSize = fullFilesystemSegmentSize
 		}
 		l.mutex.Lock()
+		l.isRotationRequested = l.isRotationRequested && segmentSize != fullFilesystemSegmentSize
 	}
 	next := l.pending.getEnd()
 	if l.mustRotate(segmentSize) {
@@ -123,6 +124,7 @@ func (l *commitLog) finishCommit(receiver int, err error) {
 		l.isStopped = true
 	} else {
 		l.isCommitting = false
+		l.unsyncedBytes.Add(-int64(l.committing.recordBytes))
 		l.advanceSynced(l.pending.address)
 	}
 	l.progressMade.Broadcast()

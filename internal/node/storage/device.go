@@ -35,6 +35,8 @@ type device struct {
 	indexSize, foreignBytes atomic.Int64
 	// incomingBytes bounds what earlier writes will yet add: the tables of the memtables, or on the bulk device the main one's log.
 	incomingBytes *atomic.Int64
+	// unsyncedBytes is the log's, on a main device beside a bulk one. If the log filled that, no migration could commit its checkpoint.
+	unsyncedBytes *atomic.Int64
 	// sharesFilesystem is set on a bulk device whose incoming bytes are on its filesystem already.
 	sharesFilesystem bool
 	forecast         forecast
@@ -78,7 +80,12 @@ func (d *device) getWorkspaceSize() int64 {
 func (d *device) getUsedBytes() int64 { return d.segmentBytes.Load() + d.indexSize.Load() }
 
 func (d *device) getAvailableBytes() int64 {
-	incomingBytes, filesystemBytes := d.incomingBytes.Load(), d.getFilesystemFreeBytes()
+	incomingBytes := d.incomingBytes.Load()
+	// Bytes leave this count only after their segment has grown, so it is read first.
+	if d.unsyncedBytes != nil {
+		incomingBytes += d.unsyncedBytes.Load()
+	}
+	filesystemBytes := d.getFilesystemFreeBytes()
 	if !d.sharesFilesystem {
 		filesystemBytes -= incomingBytes
 	}

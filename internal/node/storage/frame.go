@@ -31,6 +31,8 @@ type frame struct {
 	data    []byte // header and payload
 	// bulkBytes is the total size of the appended values of at least bulkSize.
 	bulkBytes int
+	// recordBytes is that of all appended keys and values.
+	recordBytes int
 }
 
 // newFrame returns a frame without records that reuses the memory of buffer.
@@ -53,6 +55,7 @@ func (f *frame) appendRecord(key, value []byte) location {
 	f.data = binary.AppendUvarint(f.data, uint64(len(key)))
 	f.data = binary.AppendUvarint(f.data, uint64(len(value)))
 	f.data = append(append(f.data, key...), value...)
+	f.recordBytes += len(key) + len(value)
 	if len(value) >= bulkSize {
 		f.bulkBytes += len(value)
 	}

@@ -35,6 +35,8 @@ type commitLog struct {
 	syncs          *syncQueue // nil if the system has no asynchronous sync
 	commits        sync.WaitGroup
 	synced         atomic.Uint64 // an address; changes under mutex
+	// unsyncedBytes counts keys and values from the start of their Write, which may wait, to their sync.
+	unsyncedBytes atomic.Int64
 
 	mutex        sync.Mutex
 	progressMade sync.Cond // the pending frame was taken, synced advanced, or the log stopped
@@ -209,18 +211,19 @@ func (l *commitLog) waitForSync(position address) error {
 	return nil
 }
 
-// rotatePast waits until the log has left the given segment.
+// rotatePast waits until the log has left the given segment, or stays in it because the next one would have no headroom.
 func (l *commitLog) rotatePast(id segmentID) error {
 	l.mutex.Lock()
 	if l.pending.address.getSegment() == id {
 		l.isRotationRequested = true
 		l.startBlockingCommit()
 	}
-	for l.pending.address.getSegment() == id && !l.isStopped {
+	for l.isRotationRequested && !l.isStopped {
 		l.progressMade.Wait()
 	}
+	start := l.pending.address
 	l.mutex.Unlock()
-	return l.waitForSync(id.getNext().getStart())
+	return l.waitForSync(start)
 }
 
 // readUnsynced fills buffer from start and returns true if those bytes are not yet synced.

@@ -46,6 +46,9 @@ func listSegmentFiles(path string) (files []SegmentFile, err error) {
 	return files, err
 }
 
+// DeleteIndex leaves of the store at path, which is not open, only what ScanFragments needs.
+func DeleteIndex(path string) error { return os.RemoveAll(filepath.Join(path, indexDirectoryName)) }
+
 // ScanFragments calls visit for each record that looks like a fragment, also in damaged frames, so the caller verifies
 // key and fragment. It needs neither the index nor the format file. isIntact means that it has missed no record.
 func (f SegmentFile) ScanFragments(visit func(key, fragment []byte, isFrameValid bool)) (isIntact bool) {

@@ -159,6 +159,9 @@ func (s *Store) recoverState() error {
 	writer.headroom = s.getHeadroom()
 	_ = writer.allocateBlocks(tail.end.getOffset() + 2*writer.headroom) // The first commit tries again.
 	s.log = &commitLog{writer: writer, getSegmentSize: s.getLogSegmentSize, fail: s.fail, lazySyncDelay: s.options.limits.lazySyncDelay}
+	if s.bulk != nil {
+		s.main.unsyncedBytes = &s.log.unsyncedBytes
+	}
 	s.openedPosition = tail.end
 	s.log.start(tail.end, s.options.Logger)
 	return nil
@@ -203,6 +206,7 @@ func (s *Store) Write(mutations []kv.Mutation) kv.Position {
 	for _, mutation := range mutations {
 		size += len(mutation.Key) + len(mutation.Value)
 	}
+	s.log.unsyncedBytes.Add(int64(size))
 	s.log.waitForCapacity(size)
 
 	s.lockForWrite()

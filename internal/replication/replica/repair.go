@@ -29,6 +29,9 @@ func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, i
 		return wire.StatusNotReady
 	case r.store.GetSpaceLevel() >= kv.SpaceReserved && (!mayUseReserve || r.checkBudget(countFragmentBytes(fragments)) != nil):
 		return wire.StatusNoSpace
+	case len(fragments) > 1 && r.checkBudget(countFragmentBytes(fragments)) != nil:
+		// One write may exceed the reserve of a small device.
+		return wire.StatusNoSpace
 	}
 	t := r.beginTransaction()
 	for _, rebuilt := range fragments {

@@ -59,15 +59,17 @@ type syncWaiter struct {
 type Store struct {
 	memoryReader // its mutex guards every field
 
-	mode            SyncMode
-	written         kv.Position
-	synced          kv.Position
-	unsynced        []unsyncedWrite
-	waiters         []syncWaiter
-	spaceLevel      kv.SpaceLevel
-	exhaustedBudget atomic.Int64
-	onWrite         func()
-	readError       error
+	mode             SyncMode
+	written          kv.Position
+	synced           kv.Position
+	unsynced         []unsyncedWrite
+	waiters          []syncWaiter
+	spaceLevel       kv.SpaceLevel
+	exhaustedBudget  atomic.Int64
+	metadataBudget   atomic.Int64
+	largestWriteSize int
+	onWrite          func()
+	readError        error
 }
 
 var _ kv.Store = (*Store)(nil)
@@ -95,6 +97,11 @@ func (s *Store) Write(mutations []kv.Mutation) kv.Position {
 	} else {
 		s.unsynced = append(s.unsynced, write)
 	}
+	size := 0
+	for _, mutation := range mutations {
+		size += len(mutation.Value)
+	}
+	s.largestWriteSize = max(s.largestWriteSize, size)
 	onWrite := s.onWrite
 	s.mutex.Unlock()
 	if onWrite != nil {
@@ -358,5 +365,15 @@ func (s *Store) GetMetadataBudget() int64 {
 	if s.GetSpaceLevel() == kv.SpaceExhausted {
 		return cmp.Or(s.exhaustedBudget.Load(), exhaustedMetadataBudget)
 	}
-	return math.MaxInt64
+	return cmp.Or(s.metadataBudget.Load(), math.MaxInt64)
+}
+
+// SetMetadataBudget limits GetMetadataBudget at the other levels of space to a positive byteCount.
+func (s *Store) SetMetadataBudget(byteCount int64) { s.metadataBudget.Store(byteCount) }
+
+// GetLargestWriteSize returns the most bytes of values that one Write has had.
+func (s *Store) GetLargestWriteSize() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.largestWriteSize
 }
