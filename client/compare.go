@@ -47,7 +47,7 @@ type BatchSummary struct {
 
 // CompareHistories asks each member directly, as Inspect does.
 func (a *Allocation) CompareHistories(ctx context.Context) (HistoryComparison, error) {
-	inspection, err := a.inspectMembers(ctx)
+	inspection, err := a.inspectAllGroups(ctx)
 	if err != nil {
 		return HistoryComparison{}, a.wrapError("compare the histories of", "", err)
 	}

@@ -53,6 +53,12 @@ type MemberReport struct {
 
 // Inspect asks each member directly. It changes nothing, and needs no quorum.
 func (a *Allocation) Inspect(ctx context.Context) (Inspection, error) {
+	inspected, err := a.inspectAllGroups(ctx)
+	return inspected.Inspection, a.wrapError("inspect", "", err)
+}
+
+// inspectAllGroups is inspectMembers with the data groups.
+func (a *Allocation) inspectAllGroups(ctx context.Context) (inspectedGroup, error) {
 	inspected, err := a.inspectMembers(ctx)
 	var inspections errgroup.Group
 	if len(inspected.locations) > 0 {
@@ -69,7 +75,7 @@ func (a *Allocation) Inspect(ctx context.Context) (Inspection, error) {
 		})
 	}
 	err = cmp.Or(err, inspections.Wait())
-	return inspected.Inspection, a.wrapError("inspect", "", err)
+	return inspected, err
 }
 
 type memberReply struct {

@@ -213,6 +213,10 @@ func TestSavesContinueAndTheStatusNamesFilesWhenDataGroupsAreLost(t *testing.T) 
 	s.Start(others...)
 	s.WaitHealthy()
 	requireFiles(t, s.Cluster, "film", s.files)
+	require.Equal(t, 1, getClusterStatus(s.Cluster).Allocations)
+	comparison, err := s.film.CompareHistories(t.Context())
+	require.NoError(t, err)
+	require.NotEmpty(t, comparison.DataGroups)
 	for _, name := range others {
 		zeroSegments(t, s.GetProcess(name).DataDirectory)
 	}

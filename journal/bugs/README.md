@@ -35,6 +35,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A creation was acknowledged although no node had its name](creation-without-members.md)
 - [A controller voted and answered with a damaged database or log](damaged-controller-state.md)
 - [A damaged staged fragment counted as a holder](damaged-holder.md)
+- [The dashboard misranked allocations and nodes, and omitted data groups](dashboard-rankings.md)
 - [The dashboard showed stale or wrong states](dashboard.md)
 - [A fence that an unheard group skipped was never applied](deferred-fences.md)
 - [A lost file that was renamed and then deleted kept the status degraded](deleted-lost-file-stays-current.md)
@@ -202,6 +203,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A stalled reader of the log stopped a server](stalled-log-stops-server.md)
 - [The status counted a gateway that refused connections](starting-gateway-counted.md)
 - [The status misjudged whether saves work](status-misjudges-saves.md)
+- [The status treated data groups as allocations of their own](status-of-data-groups.md)
 - [The status kept an old capacity, and a loss that no longer mattered](status-of-space-and-losses.md)
 - [The status ignored different hashes of a recently written allocation](status-skips-active-hashes.md)
 - [The status was unavailable because of probes that no save depends on](status-trusts-indirect-probes.md)

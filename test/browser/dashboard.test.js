@@ -104,12 +104,43 @@ test("a refused put is marked", async () => {
   runCommand("status", "--wait-healthy");
 });
 
-test("the title of a hidden page has no health", async () => {
-  const title = await page.evaluate(() => {
+test("a page that was hidden has no health until its next answer", async () => {
+  const texts = await page.evaluate(() => {
     document.dispatchEvent(new Event("visibilitychange"));
-    return document.title;
+    return [document.title, document.getElementById("health")?.textContent];
   });
-  assert.equal(title, "Ostraka");
+  assert.deepEqual(texts, ["Ostraka", "unknown"]);
+  await waitForText("#health", /^healthy$/);
+});
+
+test("the data groups of an allocation are summarized", async () => {
+  await page.route("**/api/histories?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    const members = json.members.map((/** @type {{node: string}} */ member) => ({
+      ...member,
+      version: 1,
+      missing_fragments: 0,
+      state: member.node === "node-3" ? "down" : "voting",
+    }));
+    await route.fulfill({ json: { ...json, data_groups: [{ group: 7, members }] } });
+  });
+  await selectAllocation("film");
+  await waitForText("#history-summary", "Data group 7: 9 of 10 members are complete, node-3 is down.");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a long name leaves the sizes of an allocation visible", async () => {
+  const name = "feature-film-final-renders-x";
+  const size = 123_456_789_012;
+  await page.route("**/api/usage", (route) =>
+    route.fulfill({ json: [{ name, files: 1_234_567, bytes: size, retained_bytes: size, stored_bytes: size }] }),
+  );
+  await page.reload();
+  await waitForText("#largest-allocations", name);
+  const overflow = await page.locator(".scrollable:has(#largest-allocations)").evaluate((card) => card.scrollWidth - card.clientWidth);
+  assert.equal(overflow, 0);
+  await saveScreenshot("long-name");
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("nodes that are down show in the map, the redundancy and the histories", async () => {
@@ -127,7 +158,14 @@ test("nodes that are down show in the map, the redundancy and the histories", as
   await waitForText("#node-detail", "node-2: down");
   await waitForText("#figures", /Disk use.*on the nodes that are up/);
   await waitForText("#fullest-nodes", /^NodeFillUsedFreenode-\d/);
-  await waitForText("#largest-allocations", /^AllocationFilesSizeEarlier versions/);
+  await waitForText("#fullest-nodes", "node-7 (down)");
+  // A new leader has no report of a node that is down, so the expected use comes from the same leader.
+  const { used_bytes } = JSON.parse(runCommand("nodes", "list", "--json")).find(
+    (/** @type {{name: string}} */ { name }) => name === "node-7",
+  );
+  const isShownAsEmpty = /node-7 \(down\)0%0 B/.test((await page.locator("#fullest-nodes").textContent()) ?? "");
+  assert.ok(used_bytes === 0 || !isShownAsEmpty);
+  await waitForText("#largest-allocations", /^AllocationFilesSizeEarlier versionsStored/);
   await page.getByLabel("Color the nodes by").selectOption("Disk use");
   await waitForText("#map-legend", "< 50%: 8");
   await saveScreenshot("degraded");

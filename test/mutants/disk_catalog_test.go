@@ -10,7 +10,7 @@ const (
 
 var _ = registerMutants([]mutant{
 	{"unreadable-fragment-is-deleted", simulatorTest, []edit{
-		{damageFile, "r.updateMissing(t, missing,", "t.deleteKey(r.makeFragmentKey(blob.ID, stripe)); r.updateMissing(t, missing,"},
+		{damageFile, "r.updateMissing(t, missing, f", "t.deleteKey(r.makeFragmentKey(blob.ID, stripe)); r.updateMissing(t, missing, f"},
 	}},
 	{"readable-fragment-stays-missing", "internal/node/repair.TestFragmentIsTakenBackOnceItIsReadable", []edit{
 		{"node/rebuild/rebuild_fetch.go", "stripe.fragments[f.slot] = fragment", "_ = fragment"},

@@ -54,4 +54,6 @@ func (a *Allocation) FindOwner() (owner cluster.AllocationID, isFound bool) {
 type LostBlobs struct {
 	Owner cluster.AllocationID `json:"owner"`
 	Paths []string             `json:"paths"`
+	// Locations has the data allocations that have lost every blob.
+	Locations []cluster.AllocationID `json:"locations,omitempty"`
 }

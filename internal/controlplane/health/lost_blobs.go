@@ -33,7 +33,8 @@ func (m *Monitor) attributeLostBlobs(ctx context.Context, answers *Round) {
 	}
 }
 
-// makeLostBlobRequests adds to owners the data allocations that it asks about. It omits one with more lost blobs than a report names.
+// makeLostBlobRequests adds to owners the data allocations that it asks about.
+// It omits one with more lost blobs than a report names, unless its whole group is lost.
 func makeLostBlobRequests(
 	s *state.State, answers *Round, owners map[cluster.AllocationID]cluster.AllocationID,
 ) map[cluster.NodeID]*api.ReportRequest {
@@ -46,25 +47,57 @@ func makeLostBlobRequests(
 			lostCounts[losses.Allocation] = max(lostCounts[losses.Allocation], losses.LostFiles)
 		}
 	}
-	pathsByOwner := map[cluster.AllocationID][]string{}
+	byOwner := map[cluster.AllocationID]*api.LostBlobs{}
+	loadRequest := func(record *state.AllocationRecord) *api.LostBlobs {
+		owner := s.GetOwner(record).ID
+		if owners[record.ID] = owner; byOwner[owner] == nil {
+			byOwner[owner] = &api.LostBlobs{Owner: owner}
+		}
+		return byOwner[owner]
+	}
 	for id, named := range paths {
 		slices.Sort(named)
 		named = slices.Compact(named)
 		if record := s.GetAllocationByID(id); record != nil && s.GetOwner(record) != record && len(named) >= lostCounts[id] {
-			owners[id] = s.GetOwner(record).ID
-			pathsByOwner[owners[id]] = append(pathsByOwner[owners[id]], named...)
+			request := loadRequest(record)
+			request.Paths = append(request.Paths, named...)
+		}
+	}
+	for record := range s.ScanDataAllocations {
+		if s.GetOwner(record) != record && hasLostEveryStripe(s, s.Groups[record.ID.Group]) {
+			request := loadRequest(record)
+			request.Locations = append(request.Locations, record.ID)
 		}
 	}
 	requests := map[cluster.NodeID]*api.ReportRequest{}
-	for owner, named := range pathsByOwner {
+	for owner, lost := range byOwner {
 		if node, isFound := findCurrentMember(s.Groups[owner.Group], answers); isFound {
 			if requests[node] == nil {
 				requests[node] = new(api.ReportRequest)
 			}
-			requests[node].LostBlobs = append(requests[node].LostBlobs, api.LostBlobs{Owner: owner, Paths: named})
+			requests[node].LostBlobs = append(requests[node].LostBlobs, *lost)
 		}
 	}
 	return requests
+}
+
+// hasLostEveryStripe reports whether fewer than 6 slots have a holder that is not removed. Such a group admits no node,
+// so no rebuild reports its losses. group may be nil.
+func hasLostEveryStripe(s *state.State, group *cluster.Group) bool {
+	if group == nil {
+		return false
+	}
+	holders := append(slices.Clone(group.Former), group.Incoming)
+	for slot, member := range group.Members {
+		holders = append(holders, cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)})
+	}
+	var held cluster.SlotSet
+	for _, holder := range holders {
+		if node := s.Nodes[holder.Node]; node != nil && node.State != cluster.NodeRemoved {
+			held.Add(holder.Slot)
+		}
+	}
+	return held.Count() < cluster.DataCount
 }
 
 // findCurrentMember returns a member whose report has no history to catch up on. group may be nil.

@@ -29,7 +29,7 @@ func (m *Monitor) WriteClusterMetrics(w monitoring.Writer) {
 	allocationCount, minUpCount := 0, cluster.MemberCount
 	for id, group := range view.Groups {
 		if view.AllocationCounts[id] > 0 {
-			allocationCount += view.AllocationCounts[id]
+			allocationCount += view.CountNamedAllocations(id)
 			minUpCount = min(minUpCount, view.SelectSlots(group, func(node *cluster.Node) bool { return node.Up }).Count())
 		}
 	}

@@ -105,6 +105,8 @@ func (m *Monitor) buildOverview(ctx context.Context) (*api.Overview, error) {
 			continue
 		}
 		node := api.NodeOverview{NodeInfo: info, HasFinding: hasFinding["node "+info.Name]}
+		lastSpace := m.Overview.GetSpaceReport(info.ID)
+		node.UsedBytes, node.AvailableBytes = lastSpace.UsedBytes, lastSpace.AvailableBytes
 		if report := evidence.First.Reports[info.ID].NodeReport; report != nil {
 			rates := m.Overview.getHeartbeat(state.Process{Role: security.RoleNode, ID: uint32(info.ID)}).Latencies[api.NodeWriteLatency]
 			node.UsedBytes, node.AvailableBytes = report.UsedBytes, report.AvailableBytes

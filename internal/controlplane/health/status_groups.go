@@ -59,7 +59,7 @@ func (b *statusBuilder) summarizeGroups() {
 }
 
 func (b *statusBuilder) addBacklog(totals *groupTotals, group *cluster.Group, summary *GroupSummary, allocationCount int) {
-	b.Allocations += allocationCount
+	b.Allocations += b.View.CountNamedAllocations(group.ID)
 	b.LaggingAllocations += min(summary.LaggingCount, allocationCount)
 	b.TentativeAllocations += summary.tentativeCount
 	b.MissingFragments += summary.missingFragmentCount
@@ -142,12 +142,19 @@ func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *GroupSummary
 	evidence := b.Evidence.Groups[group.ID]
 	readable, writable := b.findServingMembers(group, summary)
 	b.TolerableLosses = min(b.TolerableLosses, max(readable.Count()-cluster.DataCount, 0))
-	b.TolerableWriteLosses = min(b.TolerableWriteLosses, max(writable.Count()-cluster.WriteQuorum, 0))
+	namedCount := b.View.CountNamedAllocations(group.ID)
+	if namedCount > 0 {
+		b.TolerableWriteLosses = min(b.TolerableWriteLosses, max(writable.Count()-cluster.WriteQuorum, 0))
+	}
 
 	serving := evidence.Up | b.View.SelectSlots(group, func(node *cluster.Node) bool { return b.nodesOfFollowers[node.ID] != nil })
 	reachable := b.Reachability.selectBestUsable(b.View, evidence, serving&^findStoppedMembers(group))
 	switch refusal, unavailableCount := b.findRefusal(group, summary, reachable); {
 	case refusal == nil:
+	case namedCount == 0:
+		// New saves avoid a data group that refuses them.
+		refusal.Severity = api.HealthDegraded
+		b.addFindings(*refusal)
 	case b.mayAcceptSaves(group, summary):
 		b.addFindings(api.Finding{
 			Kind: findingQuorumUndetermined, Severity: api.HealthDegraded, Subject: refusal.Subject, NextStep: undeterminedNextStep,
@@ -155,7 +162,7 @@ func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *GroupSummary
 				FormatMembers(b.View, group, cluster.AllSlots&^reachable),
 		})
 	default:
-		b.UnavailableAllocations += unavailableCount
+		b.UnavailableAllocations += min(unavailableCount, namedCount)
 		b.addFindings(*refusal)
 	}
 }
@@ -172,10 +179,13 @@ func findStoppedMembers(group *cluster.Group) (stopped cluster.SlotSet) {
 func (b *statusBuilder) findRefusal(
 	group *cluster.Group, summary *GroupSummary, reachable cluster.SlotSet,
 ) (finding *api.Finding, unavailableCount int) {
-	evidence, full, allocationCount := b.Evidence.Groups[group.ID], b.View.SelectSlots(group, b.isFull), b.View.AllocationCounts[group.ID]
+	evidence, full, allocationCount := b.Evidence.Groups[group.ID], b.View.SelectSlots(group, b.isFull), b.View.CountNamedAllocations(group.ID)
 	voting := reachable & (summary.Voting | (cluster.AllSlots &^ evidence.Up &^ group.Joining))
 	finding = &api.Finding{Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID)}
 	refusal := "refuses saves to its " + api.FormatCount(allocationCount, "allocation")
+	if allocationCount == 0 {
+		refusal = "is a data group, and refuses copies and changes of its files"
+	}
 	if voting.Count() < cluster.DataCount {
 		refusal += ", and reads too"
 	}
@@ -220,6 +230,9 @@ func (b *statusBuilder) checkRemovedMembers(group *cluster.Group) {
 		finding.Description = "cannot replace its removed members, because 6 must vote, and these are removed or joining: " +
 			FormatMembers(b.View, group, lost)
 		finding.NextStep = "new nodes do not help; `ostraka allocation inspect` shows which allocations are lost; delete only those"
+		if b.View.CountNamedAllocations(group.ID) == 0 {
+			finding.NextStep = "new nodes do not help; this is a data group, so only files are lost, and new saves avoid it"
+		}
 	}
 	b.addFindings(finding)
 }

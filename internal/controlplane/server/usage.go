@@ -44,11 +44,20 @@ func (c *controller) listUsage(ctx context.Context, from caller, query *api.Usag
 			}
 		}
 	}
-	slices.SortFunc(entries, func(a, b api.AllocationUsage) int {
-		return cmp.Or(cmp.Compare(b.ByteCount+max(b.RetainedBytes, 0), a.ByteCount+max(a.RetainedBytes, 0)), cmp.Compare(a.Name, b.Name))
-	})
+	slices.SortFunc(entries, compareUsage)
 	if query.Limit > 0 {
 		entries = entries[:min(query.Limit, len(entries))]
 	}
 	return &entries, nil
+}
+
+// compareUsage puts first what takes the most space. The size of the files stands in for stored bytes that are not counted yet.
+func compareUsage(a, b api.AllocationUsage) int {
+	getSize := func(usage api.AllocationUsage) int64 {
+		if usage.StoredBytes < 0 {
+			return usage.ByteCount
+		}
+		return usage.StoredBytes
+	}
+	return cmp.Or(cmp.Compare(getSize(b), getSize(a)), cmp.Compare(a.Name, b.Name))
 }

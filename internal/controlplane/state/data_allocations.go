@@ -52,12 +52,24 @@ func (s *State) IsOrphan(record *AllocationRecord) bool {
 
 // ListOrphans returns each record for which IsOrphan is true.
 func (s *State) ListOrphans() (orphans []*AllocationRecord) {
-	first := NewAllocationPivot(api.MakeDataNamePrefix(cluster.AllocationID{}))
-	s.Allocations.AscendGreaterOrEqual(first, func(record *AllocationRecord) bool {
+	for record := range s.ScanDataAllocations {
 		if s.IsOrphan(record) {
 			orphans = append(orphans, record)
 		}
-		return api.IsDataName(record.Name)
-	})
+	}
 	return orphans
+}
+
+// ScanDataAllocations iterates over the data allocations of all owners.
+func (s *State) ScanDataAllocations(yield func(*AllocationRecord) bool) {
+	first := NewAllocationPivot(api.MakeDataNamePrefix(cluster.AllocationID{}))
+	s.Allocations.AscendGreaterOrEqual(first, func(record *AllocationRecord) bool { return api.IsDataName(record.Name) && yield(record) })
+}
+
+func (s *State) countDataAllocations() map[cluster.GroupID]int {
+	counts := map[cluster.GroupID]int{}
+	for record := range s.ScanDataAllocations {
+		counts[record.ID.Group]++
+	}
+	return counts
 }

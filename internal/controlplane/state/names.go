@@ -105,8 +105,9 @@ func (s *State) DescribeNodes() *[]api.NodeInfo {
 			infos = append(infos, api.NodeInfo{Node: cluster.Node{ID: cluster.NodeID(id), Name: name}})
 		}
 	}
+	dataCounts := s.countDataAllocations()
 	for id := range s.Nodes {
-		if info := s.describeNode(id); info.State != cluster.NodeRemoved || info.Groups > 0 {
+		if info := s.describeNode(id, dataCounts); info.State != cluster.NodeRemoved || info.Groups > 0 {
 			infos = append(infos, info)
 		}
 	}
@@ -114,13 +115,13 @@ func (s *State) DescribeNodes() *[]api.NodeInfo {
 	return &infos
 }
 
-func (s *State) describeNode(id cluster.NodeID) api.NodeInfo {
+func (s *State) describeNode(id cluster.NodeID, dataCounts map[cluster.GroupID]int) api.NodeInfo {
 	info := api.NodeInfo{Node: *s.Nodes[id]}
 	for _, group := range s.GroupsByNode[id] {
 		switch _, isMember := group.FindSlot(id); {
 		case isMember:
 			info.Groups++
-			info.Allocations += s.countAllocations(group.ID)
+			info.Allocations += s.countAllocations(group.ID) - dataCounts[group.ID]
 		case group.Incoming.Node == id:
 			info.IncomingGroups++
 		default:

@@ -16,15 +16,22 @@ const maxReplacedFraction = 0.05
 
 // Topology is a copy of the nodes and groups of a state.
 type Topology struct {
-	Nodes            map[cluster.NodeID]*cluster.Node
-	Groups           map[cluster.GroupID]*cluster.Group
-	AllocationCounts map[cluster.GroupID]int
+	Nodes  map[cluster.NodeID]*cluster.Node
+	Groups map[cluster.GroupID]*cluster.Group
+	// AllocationCounts includes DataAllocationCounts, which users see only as parts of their owners.
+	AllocationCounts, DataAllocationCounts map[cluster.GroupID]int
+}
+
+// CountNamedAllocations counts the allocations of a group that users can name.
+func (t *Topology) CountNamedAllocations(id cluster.GroupID) int {
+	return t.AllocationCounts[id] - t.DataAllocationCounts[id]
 }
 
 // CopyTopology shares only immutable records with the state.
 func (s *State) CopyTopology() *Topology {
 	result := &Topology{
 		Nodes: maps.Clone(s.Nodes), Groups: maps.Clone(s.Groups), AllocationCounts: make(map[cluster.GroupID]int, len(s.Groups)),
+		DataAllocationCounts: s.countDataAllocations(),
 	}
 	for id := range s.Groups {
 		result.AllocationCounts[id] = s.countAllocations(id)

@@ -32,7 +32,7 @@ func addFilesOfLostBlobs(report *api.NodeReport, reader kv.Reader, lost api.Lost
 	slices.Sort(lost.Paths)
 	isLost := func(extent history.Extent) bool {
 		_, isFound := slices.BinarySearch(lost.Paths, history.MakeBlobPath(extent.Blob.ID))
-		return isFound
+		return isFound || slices.Contains(lost.Locations, extent.Blob.Location)
 	}
 	counts, snapshots := rebuild.LossCounts{}, history.LoadSnapshots(reader, lost.Owner)
 	for reference := range history.ScanReferences(reader, lost.Owner, nil) {

@@ -6,7 +6,7 @@
  * @typedef {Backlog & {paused: boolean, estimated_seconds: number | null, nodes: (Backlog & {node: string})[]}} Repair
  * @typedef {{name: string, address: string, failure_domain: string, state?: string, capacity_bytes: number, used_bytes: number,
  *   available_bytes: number, allocations: number, incoming_groups: number, write_latency: Latency, has_finding?: boolean}} StorageNode
- * @typedef {{name: string, files: number, bytes: number, retained_bytes: number}} AllocationUsage
+ * @typedef {{name: string, files: number, bytes: number, retained_bytes: number, stored_bytes: number}} AllocationUsage
  * @typedef {"healthy" | "degraded" | "unavailable"} Health
  * @typedef {{kind: string, severity: Health, subject: string, description: string, next_step: string}} Finding
  * @typedef {{name: string, up: boolean, leader?: boolean}} Controller
@@ -20,7 +20,8 @@
  * @typedef {{time: string, first_kind?: string, first_path?: string, change_count: number, refused_count?: number,
  *   rollback_count: number}} Batch
  * @typedef {{version: number, hashes: string[], batch?: Batch}} ComparedVersion
- * @typedef {{members: Member[], versions: ComparedVersion[]}} Comparison
+ * @typedef {{group: number, members: Member[]}} DataGroup
+ * @typedef {{members: Member[], versions: ComparedVersion[], data_groups?: DataGroup[]}} Comparison
  */
 
 const TOKEN_ITEM = "token";

@@ -3,7 +3,7 @@
 import { createElement, getElement, setChildren } from "./dom.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
 
-/** @import {Batch, ComparedVersion, Comparison, Member} from "./api.js" */
+/** @import {Batch, ComparedVersion, Comparison, DataGroup, Member} from "./api.js" */
 
 const SHOWN_HASH_LENGTH = 8;
 /** Any 4 voting members include one of the 7 that hold an acknowledged write. */
@@ -86,6 +86,14 @@ function summarizeComparison(name, { members, versions }, newestVersion) {
   return `${name}: ${currentCount} of ${members.length} members have version ${formatCount(newestVersion)}, and no hashes differ, at ${time}.`;
 }
 
+/** @param {DataGroup} dataGroup */
+function summarizeDataGroup({ group, members }) {
+  const newestVersion = Math.max(...members.map(({ version }) => version));
+  const others = members.filter((member) => member.state !== "voting" || member.version < newestVersion || member.missing_fragments > 0);
+  const notes = others.map(({ node, state }) => `${node} is ${state === "voting" ? "behind" : state}`);
+  return `Data group ${group}: ${[`${members.length - others.length} of ${members.length} members are complete`, ...notes].join(", ")}.`;
+}
+
 /**
  * Lists the text of the table's tooltips, which neither a keyboard nor a touch screen can open.
  * @param {Comparison} comparison
@@ -120,7 +128,8 @@ export function renderHistories(name, comparison) {
     const cells = members.map((member, slot) => createHashCell(row, member, row.hashes[slot]));
     rows.push(createElement("tr", "", createElement("td", "", formatCount(row.version)), ...cells, createBatchCell(row.batch)));
   }
-  setChildren("history-summary", summarizeComparison(name, comparison, newestVersion));
+  const summaries = [summarizeComparison(name, comparison, newestVersion), ...(comparison.data_groups ?? []).map(summarizeDataGroup)];
+  setChildren("history-summary", summaries.join(" "));
   setChildren("histories", ...rows);
   renderDetails(comparison);
 }

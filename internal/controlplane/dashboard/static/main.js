@@ -11,7 +11,7 @@ import {
 } from "./api.js";
 import { getElement, getTypedElement, setChildren } from "./dom.js";
 import { renderHistories, renderHistoryMessage } from "./histories.js";
-import { clearOverview, renderOverview, renderOverviewError } from "./overview.js";
+import { clearOverview, renderOverview, renderOverviewError, withdrawHealth } from "./overview.js";
 import { renderLargestAllocations, renderUsageMessage } from "./space.js";
 
 const POLL_INTERVAL_MS = 3000;
@@ -136,8 +136,13 @@ getElement("allocation-form").addEventListener("submit", (event) => {
 // The overview reports an outage, so a failed suggestion needs no message.
 allocationInput.addEventListener("input", () => suggestAllocations().catch(() => {}));
 getElement("sign-out").addEventListener("click", endSession);
-// A hidden page does not poll, so its title must not claim a health.
-document.addEventListener("visibilitychange", () => (document.title = "Ostraka"));
+// A hidden page does not poll, so it must claim no health until its next answer.
+document.addEventListener("visibilitychange", () => {
+  document.title = "Ostraka";
+  if (!hasSession()) return;
+  withdrawHealth();
+  if (!document.hidden) runRequest(refreshOverview, renderOverviewError);
+});
 
 if (hasSession()) {
   showDashboard();

@@ -2,6 +2,7 @@
 
 import { createElement, getElement, getTypedElement, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity, formatRate } from "./format.js";
+import { getFill } from "./space.js";
 
 /**
  * @import {Backlog, Overview, StorageNode} from "./api.js"
@@ -46,7 +47,7 @@ const MODES = {
   State: STATES,
   "Write p99": makeScale((node) => node.write_latency.p99, "idle", [0.005, 0.02, 0.1], formatDuration),
   "Disk use": makeScale(
-    (node) => (100 * node.used_bytes) / node.capacity_bytes || 0,
+    (node) => 100 * getFill(node),
     "empty",
     [50, 75, 90],
     (bound) => `${bound}%`,
@@ -71,7 +72,7 @@ const findCategory = (categories, node) => categories.find((category) => categor
 function describeNode(node) {
   const { rate, p99 } = node.write_latency;
   const measurements = [
-    `${formatBytes(node.used_bytes)} of ${formatBytes(node.capacity_bytes)}`,
+    `${formatBytes(node.used_bytes)} of ${formatBytes(node.used_bytes + node.available_bytes)}`,
     `${formatQuantity(node.backlog, "item")} to repair`,
     rate > 0 ? `${formatRate(rate)} writes/s, p99 ${formatDuration(p99)}` : "no writes",
   ];

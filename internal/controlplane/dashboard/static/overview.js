@@ -218,7 +218,7 @@ export function renderOverview(overview) {
   renderHealth(overview.status);
   renderFigures(overview);
   renderNodes(overview);
-  renderFullestNodes(overview.nodes);
+  renderFullestNodes(overview.nodes, overview.status.down_nodes ?? []);
   renderRedundancy(overview.redundancy);
   renderBacklog(overview.repair);
   renderLatency(overview);
@@ -227,14 +227,16 @@ export function renderOverview(overview) {
   setChildren("update-time", `Updated ${formatTime(new Date(time))}`);
 }
 
-/**
- * Withdraws the last health, which may no longer hold.
- * @param {string} message
- */
-export function renderOverviewError(message) {
-  document.title = "Ostraka: unknown";
+/** The last health may no longer hold. */
+export function withdrawHealth() {
   Object.assign(getElement("health"), { className: "badge neutral", textContent: "unknown" });
   getElement("overview").classList.add("stale");
+}
+
+/** @param {string} message */
+export function renderOverviewError(message) {
+  document.title = "Ostraka: unknown";
+  withdrawHealth();
   addGap();
   setChildren("overview-error", `No status from the controller at ${location.host}, so the figures below are out of date: ${message}`);
 }

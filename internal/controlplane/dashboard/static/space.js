@@ -7,15 +7,23 @@ import { formatBytes, formatCount } from "./format.js";
 
 const RANKED_NODE_COUNT = 10;
 
-/** @param {StorageNode} node */
-const getFill = (node) => node.used_bytes / (node.used_bytes + node.available_bytes) || 0;
+/**
+ * The share of the space that the node can use. Other programs on its disk reduce that space.
+ * @param {StorageNode} node
+ */
+export const getFill = (node) => node.used_bytes / (node.used_bytes + node.available_bytes) || 0;
 
-/** @param {StorageNode[]} nodes */
-export function renderFullestNodes(nodes) {
+/** @type {(nodes: StorageNode[], downNames: string[]) => void} */
+export function renderFullestNodes(nodes, downNames) {
   const rows = [...nodes]
     .sort((a, b) => getFill(b) - getFill(a))
     .slice(0, RANKED_NODE_COUNT)
-    .map((node) => [node.name, `${formatCount(100 * getFill(node))}%`, formatBytes(node.used_bytes), formatBytes(node.available_bytes)]);
+    .map((node) => [
+      downNames.includes(node.name) ? `${node.name} (down)` : node.name,
+      `${formatCount(100 * getFill(node))}%`,
+      formatBytes(node.used_bytes),
+      formatBytes(node.available_bytes),
+    ]);
   setChildren("fullest-nodes", createRow("th", ["Node", "Fill", "Used", "Free"]), ...rows.map((cells) => createRow("td", cells)));
 }
 
@@ -23,10 +31,14 @@ export function renderFullestNodes(nodes) {
 export function renderLargestAllocations(allocations) {
   /** @type {(value: number, format: (value: number) => string) => string} */
   const formatIfKnown = (value, format) => (value < 0 ? "unknown" : format(value));
-  const rows = allocations.map(({ name, files, bytes, retained_bytes }) =>
-    createRow("td", [name, formatIfKnown(files, formatCount), ...[bytes, retained_bytes].map((size) => formatIfKnown(size, formatBytes))]),
+  const rows = allocations.map(({ name, files, bytes, retained_bytes, stored_bytes }) =>
+    createRow("td", [
+      name,
+      formatIfKnown(files, formatCount),
+      ...[bytes, retained_bytes, stored_bytes].map((size) => formatIfKnown(size, formatBytes)),
+    ]),
   );
-  setChildren("largest-allocations", createRow("th", ["Allocation", "Files", "Size", "Earlier versions"]), ...rows);
+  setChildren("largest-allocations", createRow("th", ["Allocation", "Files", "Size", "Earlier versions", "Stored"]), ...rows);
 }
 
 /** @param {string} message */

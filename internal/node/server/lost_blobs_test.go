@@ -1,0 +1,29 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/testing/memstore"
+)
+
+func TestFilesOfALostDataAllocationAreNamed(t *testing.T) {
+	owner, lost, intact := cluster.AllocationID{Group: 1}, cluster.AllocationID{Group: 2}, cluster.AllocationID{Group: 3}
+	store := memstore.New(memstore.SyncManual)
+	for path, location := range map[string]cluster.AllocationID{"local": {}, "lost": lost, "intact": intact} {
+		file := &history.File{Size: 5, Extents: []history.Extent{{Blob: history.Blob{Size: 5, Location: location}, Length: 5}}}
+		store.Write([]kv.Mutation{{Key: append(kv.MakeKey(kv.SpaceFile, owner, len(path)), path...), Value: codec.Encode(file)}})
+	}
+	var report api.NodeReport
+	request := api.LostBlobs{Owner: owner, Locations: []cluster.AllocationID{lost}}
+	require.True(t, addFilesOfLostBlobs(&report, store, request, time.Now().Add(time.Hour)))
+	require.Equal(t, []api.UnrebuildableFile{{AllocationID: owner, Path: "lost", Kind: api.KindCurrentFile}}, report.UnrebuildableFiles)
+	require.Equal(t, []api.AllocationLosses{{Allocation: owner, LossCounts: api.LossCounts{LostFiles: 1}}}, report.Losses)
+}
