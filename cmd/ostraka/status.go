@@ -99,7 +99,8 @@ func writeStatus(output io.Writer, status *client.Status) {
 	}
 	writeUnrebuildableFiles(output, status.UnrebuildableFiles)
 	if status.LostFiles+status.LostEarlierVersions > 0 {
-		fmt.Fprintf(output, "lost:\t%d current files, snapshot files or upload parts, %d earlier versions\n", status.LostFiles, status.LostEarlierVersions)
+		fmt.Fprintf(output, "lost:\t%d current files, snapshot files or upload parts, %d earlier versions\n",
+			status.LostFiles, status.LostEarlierVersions)
 	}
 	if status.IsRepairPaused {
 		fmt.Fprintf(output, "repair:\t%s\n", pausedDescription)

@@ -32,7 +32,8 @@ func (p *rebuildPass) addSuspect(stripe *missingStripe, possible cluster.SlotSet
 			return
 		}
 	}
-	p.suspects = append(p.suspects, suspectStripes{lostStripes{stripe.blob.ID, stripe.index, stripe.index + 1, stripe.blob.IsSuperseded}, possible})
+	lost := lostStripes{stripe.blob.ID, stripe.index, stripe.index + 1, stripe.blob.IsSuperseded}
+	p.suspects = append(p.suspects, suspectStripes{lost, possible})
 }
 
 // lossList is sorted by blob and stripe.

@@ -16,7 +16,7 @@ import (
 // A foreign store, which counts toward the capacity, takes the space that the rebuild needs.
 func TestNodeWithoutSpaceDeletesTheIndexOfItsEarlierStore(t *testing.T) {
 	t.Parallel()
-	const name, capacity = "node-0", 32 << 20
+	const name, capacity = "node-1", 32 << 20
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: []string{"OSTRAKA_CAPACITY=32MiB"}})
 	connection := c.NewClient()
 	_, err := connection.CreateAllocation(t.Context(), "film")
