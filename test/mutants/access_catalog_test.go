@@ -17,7 +17,7 @@ var _ = registerMutants([]mutant{
 	},
 	{
 		"user-prunes", "internal/replication/history.TestUserMayChangeOnlyFilesWithinItsGrant", []edit{
-			{"replication/history/rights.go", " ChangePrune,", ""},
+			{"replication/history/rights.go", "case ChangePut,", "case ChangePrune, ChangePut,"},
 		},
 	},
 })

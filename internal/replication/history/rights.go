@@ -13,38 +13,34 @@ type Rights struct {
 
 // Permits reports whether the sender, which has a write grant, may submit operation.
 // A user may change files, but not the rules by which their earlier versions are kept or protected.
+// It may create snapshots without a lock, and delete those of its own key.
 func (r Rights) Permits(operation *Operation) bool {
 	if !r.IsUser {
 		return true
 	}
 	for index := range operation.Changes {
-		switch change := &operation.Changes[index]; change.Kind {
-		case ChangeSettings, ChangePrune, ChangeDeleteAllocation:
+		if !r.permitsUserChange(&operation.Changes[index]) {
 			return false
-		case ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner, ChangeDeleteBlobs, ChangeCloseRange:
-			return false
-		case ChangeMaintainSnapshots, ChangeCreateSnapshot, ChangeDeleteSnapshot:
-			if !r.permitsSnapshotChange(change) {
-				return false
-			}
-		case ChangeRestore, ChangeRestorePrefix, ChangeCopyVersion:
-			if change.Version < r.OldestVersion {
-				return false
-			}
 		}
 	}
 	return true
 }
 
-// permitsSnapshotChange lets a user create snapshots without a lock, and delete those of its own key.
-func (r Rights) permitsSnapshotChange(change *Change) bool {
-	switch snapshot := change.Snapshot; {
-	case snapshot == nil || change.Kind == ChangeMaintainSnapshots:
-		return false
-	case change.Kind == ChangeCreateSnapshot:
-		return snapshot.LockedUntil == 0 && change.Version >= r.OldestVersion
+// permitsUserChange denies each kind that it does not list.
+func (r Rights) permitsUserChange(change *Change) bool {
+	switch change.Kind {
+	case ChangePut, ChangeDelete, ChangeRename, ChangeCopy, ChangeDeletePrefix, ChangeRenamePrefix, ChangeSetAttributes, ChangeWriteRanges,
+		ChangeCreateUpload, ChangeCreateCheckedUpload, ChangePutPart, ChangeCopyPart, ChangeCompleteUpload, ChangeAbortUpload,
+		ChangeAbortBlob, ChangeCancelRequest, ChangeSetLock, ChangeReserveRange, ChangeSealRange, ChangeStoreBlobs:
+		return true
+	case ChangeRestore, ChangeRestorePrefix, ChangeCopyVersion:
+		return change.Version >= r.OldestVersion
+	case ChangeCreateSnapshot:
+		return change.Snapshot != nil && change.Snapshot.LockedUntil == 0 && change.Version >= r.OldestVersion
+	case ChangeDeleteSnapshot:
+		return change.Snapshot != nil && change.Snapshot.Author != "" && change.Snapshot.Author == r.Author
 	default:
-		return snapshot.Author != "" && snapshot.Author == r.Author
+		return false
 	}
 }
 

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -23,5 +24,18 @@ func TestUserMayChangeOnlyFilesWithinItsGrant(t *testing.T) {
 		batch := &Batch{Operations: []Operation{{}, {Changes: []Change{{Kind: ChangeDelete}, test.change}}}}
 		assert.Equal(t, test.isPermitted, user.PermitsBatch(batch), "%+v", test.change)
 		assert.True(t, Rights{}.PermitsBatch(batch), "%+v", test.change)
+	}
+}
+
+// A new kind fails this test until it is either permitted or listed here.
+func TestEachKindOfChangeIsPermittedOrReservedForAdmins(t *testing.T) {
+	adminKinds := []ChangeKind{
+		ChangeSettings, ChangePrune, ChangeDeleteAllocation, ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner,
+		ChangeDeleteBlobs, ChangeCloseRange, ChangeMaintainSnapshots,
+	}
+	user := Rights{IsUser: true, Author: "key"}
+	for kind := range ChangeKind(len(changeKinds) + 1) {
+		operation := &Operation{Changes: []Change{{Kind: kind, Snapshot: &Snapshot{Author: user.Author}}}}
+		assert.Equal(t, kind.isValid() && !slices.Contains(adminKinds, kind), user.Permits(operation), "%v", kind)
 	}
 }
