@@ -22,7 +22,7 @@ var _ = registerMutants([]mutant{
 		{baseRuleFile, "reporters.Count() < cluster.DataCount", "true"},
 	}},
 	{"time-at-a-paused-home-is-omitted", "internal/engine/router.TestHomeCountsTheTimeInItsSocket", []edit{
-		{"engine/router/home_clock.go", "min(sentAt, request.SentBefore.Elapsed)", "max(sentAt, request.SentBefore.Elapsed)"},
+		{"engine/router/home_clock.go", "min(r.getElapsed(), request.SentBefore", "max(r.getElapsed(), request.SentBefore"},
 	}},
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
 		{"node/node/write.go", "written.DeferReply()", ""},
@@ -50,6 +50,12 @@ var _ = registerMutants([]mutant{
 	}},
 
 	// A write never conflicts with one that was acknowledged before it began.
+	{"home-takes-undated-write", "internal/engine/router.TestHomeRefusesAWriteThatItsClockDoesNotDate", []edit{
+		{"engine/router/home.go", "request.SentBefore.ClockID != r.clockID", "false"},
+	}},
+	{"origin-sends-imprecise-date", "internal/engine/router.TestOriginSendsAnImpreciseDateOnlyAfterARefusal", []edit{
+		{"engine/router/remote.go", "isPrecise || ", "isPrecise || true || "},
+	}},
 	{"base-omits-kept-batches", "TestWriteDuringARecoveryFollowsTheAcknowledgedKeptBatches", []edit{
 		{"replication/coordinator/base.go", "decidedVersion >= e.recovered.lastVersion", "true"},
 	}},

@@ -19,7 +19,7 @@ func TestWriteOfAnotherKeyPassesAForwardedBurst(t *testing.T) {
 	b.attachMembers(b.router.config.Self)
 	var answeredAuthors []string
 	for index, author := range append(slices.Repeat([]string{"farm"}, burstCount), "editor") {
-		request := makeTestRequest()
+		request := b.makeDatedRequest()
 		request.Operation.ID.Sequence, request.Operation.Author = uint64(index+1), author
 		request.Operation.Changes[0].Path = fmt.Sprint("frame-", index)
 		b.router.ServeWrite(request, func(reply codec.Value) {
@@ -32,7 +32,8 @@ func TestWriteOfAnotherKeyPassesAForwardedBurst(t *testing.T) {
 }
 
 func TestWriteThatExpiresInTheQueueNeverReachesTheCoordinator(t *testing.T) {
-	b, request := newTestbed(t), makeTestRequest()
+	b := newTestbed(t)
+	request := b.makeDatedRequest()
 	require.True(t, b.router.admission.Admit(testAllocation, &limiter.Ticket{Cost: maxSubmittedBytes}))
 	request.Timeout = admissionLease
 	var reply *wire.WriteReply

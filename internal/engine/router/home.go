@@ -74,6 +74,10 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 			Attempt: ended, HomeState: r.getHomeState(), KnownVersion: target.GetKnownVersion(), IsCongested: isCongested,
 		})
 	}
+	if request.SentBefore.ClockID != r.clockID {
+		sendReply(wire.Attempt{Err: errClockUnknown})
+		return
+	}
 	if request.MayRefuseVersion && isLikelyStale(submission.Operation.KnownVersion, target.GetKnownVersion()) {
 		sendReply(wire.Attempt{Err: wire.ErrVersionBehind})
 		return

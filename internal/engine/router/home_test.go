@@ -20,6 +20,13 @@ func makeTestRequest() *wire.WriteRequest {
 	}
 }
 
+// makeDatedRequest returns a request that the router serves without a delay in transit.
+func (b *testbed) makeDatedRequest() *wire.WriteRequest {
+	request := makeTestRequest()
+	request.SentBefore = wire.ClockReading{ClockID: b.router.clockID, Elapsed: 24 * time.Hour}
+	return request
+}
+
 func TestInconsistentRequestIsRefused(t *testing.T) {
 	for name, modify := range map[string]func(*wire.WriteRequest){
 		"no ID":         func(s *wire.WriteRequest) { s.Operation.ID = cluster.UniqueID{} },
@@ -52,19 +59,19 @@ func TestHomeRefusesAStaleVersionAndAFullBacklog(t *testing.T) {
 	var reply *wire.WriteReply
 	receiveReply := func(value codec.Value) { reply = value.(*wire.WriteReply) }
 	require.True(t, b.router.backlog.TryAcquire(testAllocation, maxBacklogBytes/2))
-	b.router.ServeWrite(makeTestRequest(), receiveReply)
+	b.router.ServeWrite(b.makeDatedRequest(), receiveReply)
 	require.ErrorIs(t, reply.Err, wire.ErrOverloaded)
 	require.False(t, reply.HasUnresolvedCopy)
 
 	b.router.GetCoordinator(testAllocation).ObserveVersion(history.DuplicateWindow)
-	b.router.ServeWrite(makeTestRequest(), receiveReply)
+	b.router.ServeWrite(b.makeDatedRequest(), receiveReply)
 	require.ErrorIs(t, reply.Err, wire.ErrVersionBehind)
 	require.EqualValues(t, history.DuplicateWindow, reply.KnownVersion)
 }
 
 func TestTableEvictsIdleCoordinatorsAboveItsCapacity(t *testing.T) {
 	b := newTestbed(t)
-	b.router.ServeWrite(makeTestRequest(), func(codec.Value) {})
+	b.router.ServeWrite(b.makeDatedRequest(), func(codec.Value) {})
 	busy := b.router.GetCoordinator(testAllocation)
 	for serial := range uint64(100) {
 		b.router.GetCoordinator(cluster.AllocationID{Serial: 100 + serial})
@@ -89,7 +96,7 @@ func TestHomeThatMembersDenyReportsItselfUnavailable(t *testing.T) {
 	b.attachMembers(b.router.config.Self)
 	b.router.env.Transport = denyingTransport{b.router.env.Transport, b.clock}
 	var reply *wire.WriteReply
-	b.router.ServeWrite(makeTestRequest(), func(value codec.Value) { reply = value.(*wire.WriteReply) })
+	b.router.ServeWrite(b.makeDatedRequest(), func(value codec.Value) { reply = value.(*wire.WriteReply) })
 	require.True(t, b.clock.AdvanceUntil(idlePeriod/2, func() bool { return reply != nil }))
 	require.NotErrorIs(t, reply.Err, wire.ErrPermission)
 	require.True(t, isQuorumFailure(reply.Err), "the origin would try no other home after %v", reply.Err)

@@ -47,7 +47,11 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 		BaseVersionFixed: s.BaseVersionFixed, Timeout: s.Timeout, Displaced: s.Displaced, FailsWithoutQuorum: s.FailsWithoutQuorum,
 	}
 	request.Age = max(wire.GetAge(a.sentAt.elapsed, w.startedAt), 0)
-	request.SentBefore = a.peer.clock.getUpperBound(a.sentAt)
+	// On a slow link, even the reading of a refusal is not precise, and no better one exists.
+	if bound, isPrecise := a.peer.clock.getUpperBound(a.sentAt); isPrecise || w.refusingHome == home {
+		request.SentBefore = bound
+	}
+	w.refusingHome = wire.Home{}
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
 	r.callHome(home, class, request, &a.reply, a.receiveReply)

@@ -70,6 +70,8 @@ type routedWrite struct {
 	isVersionRefused                              bool
 	attemptCount, repeatCount, quorumFailureCount int
 	attemptStartedAt                              time.Duration
+	// refusingHome has refused the previous attempt with a new reading of its clock.
+	refusingHome wire.Home
 	// failedHome is the last one that found no quorum, and quorumFailure its error, which names the nodes.
 	failedHome    wire.Home
 	quorumFailure error
@@ -201,7 +203,7 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 		w.recordKnownVersion()
 		w.handleResult(home, ended.Result, now)
 	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
-		w.isVersionRefused = true
+		w.isVersionRefused, w.refusingHome = true, home
 		w.retryWrite(now)
 	case errors.Is(err, errBypassed):
 		w.firstBypassAt = cmp.Or(w.firstBypassAt, now)

@@ -84,7 +84,7 @@ func TestRepeatedWriteKeepsItsStartTimeAndBaseVersion(t *testing.T) {
 func TestHomeFindsTheConflictOfADelayedWrite(t *testing.T) {
 	for _, hasLateMap := range []bool{false, true} {
 		b := newTestbed(t)
-		otherWriter, request := b.attachMembers(b.router.config.Self), makeTestRequest()
+		otherWriter, request := b.attachMembers(b.router.config.Self), b.makeDatedRequest()
 		directory := b.router.env.Directory
 		var reply *wire.WriteReply
 		serveWrite := func() { b.router.ServeWrite(request, func(value codec.Value) { reply = value.(*wire.WriteReply) }) }
