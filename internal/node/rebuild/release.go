@@ -90,7 +90,7 @@ func (l *Release) callSuccessor(request wire.Request, reply codec.Value, status 
 // checkLineage detects members that have written other batches up to the node's version.
 func (l *Release) checkLineage(done func(error)) {
 	if l.Committed.Version == 0 {
-		done(nil)
+		l.checkTail(done)
 		return
 	}
 	request, reply := &wire.FetchHistory{Allocation: l.Allocation, After: l.Committed.Version - 1, MaxBatches: 1}, &wire.FetchHistoryReply{}
@@ -98,7 +98,11 @@ func (l *Release) checkLineage(done func(error)) {
 		if err == nil && !l.hasCommittedBatch(reply) {
 			err = fmt.Errorf("%w: version %d of allocation %v", ErrHistoryUnknown, l.Committed.Version, l.Allocation)
 		}
-		done(err)
+		if err != nil {
+			done(err)
+		} else {
+			l.checkTail(done)
+		}
 	})
 }
 

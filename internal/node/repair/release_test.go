@@ -248,8 +248,8 @@ func TestPendingOfferSuspendsOnlyTheVerdictOfItsAllocation(t *testing.T) {
 	require.Len(t, getRepairer(c, 9).GetUnrebuildableFiles(), 2)
 }
 
-// The members return to images from before an acknowledged batch. To the node that has left, that equals a rollback.
-func TestKnownBugTentativeBatchOfAnotherLineageIsReleased(t *testing.T) {
+// loseAcknowledgedTail returns the release of a node that has left with an acknowledged batch. The members return to earlier images.
+func loseAcknowledgedTail(t *testing.T) (*nodetest.Cluster, *nodetest.Client, *rebuild.Release) {
 	c, client := startCluster(t)
 	client.Put("file", "common")
 	c.RequireConverged(time.Minute)
@@ -276,6 +276,50 @@ func TestKnownBugTentativeBatchOfAnotherLineageIsReleased(t *testing.T) {
 	c.RequireConverged(time.Minute)
 	require.Equal(t, "common", client.Get("file"))
 	release.Transport = c.Nodes[1].Process
+	return c, client, release
+}
+
+func TestTentativeBatchOfAnotherLineageIsKept(t *testing.T) {
+	c, _, release := loseAcknowledgedTail(t)
+	require.ErrorIs(t, runRelease(t, c, release), rebuild.ErrHistoryUnknown)
+}
+
+func TestKnownBugTentativeBatchOfAnotherPrunedLineageIsReleased(t *testing.T) {
+	c, client, release := loseAcknowledgedTail(t)
+	pruneWithoutNode(c, client)
+	c.Clock.Advance(time.Second)
 	require.NoError(t, runRelease(t, c, release), "the bug no longer shows")
-	t.Skip("known bug: a node erases its acknowledged tentative batch once the members have decided another at that version")
+	t.Skip("known bug: a node erases its acknowledged tentative batch once the members have pruned another at that version")
+}
+
+func TestRolledBackTentativeBatchIsReleased(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSeen    bool
+		restarted []cluster.NodeID
+	}{
+		"named by the rollback record": {true, []cluster.NodeID{3, 4, 5, 6, 7, 8, 9, 10}},
+		"three changed witnesses":      {false, []cluster.NodeID{9, 10}},
+	} {
+		c, client := startCluster(t)
+		client.Put("file", "common")
+		c.RequireConverged(time.Minute)
+		c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
+			return request.GetKind() == wire.KindAccept && to != 1 && (to != 2 || !test.isSeen)
+		}
+		client.Coordinator.Submit(client.MakePut("file", "interrupted"), func(history.Result, error) {})
+		c.Clock.Advance(10 * time.Millisecond)
+		client.Kill()
+		inspection := c.Inspect(1, client.Allocation)
+		require.EqualValues(t, 1, inspection.TentativeBatches, name)
+		release := &rebuild.Release{
+			Group: c.Group, Allocation: client.Allocation, Committed: inspection.Committed, HasTail: true, Store: copyStore(c.Nodes[1].Store),
+		}
+		c.KillNodes(1)
+		c.RestartNodes(test.restarted...)
+		c.DropRequest = nil
+		c.ReplaceMember(0, 11, memstore.New(memstore.SyncManual))
+		c.RequireConverged(time.Minute)
+		release.Group, release.Transport = c.Group, c.Nodes[2].Process
+		require.NoError(t, runRelease(t, c, release), name)
+	}
 }
