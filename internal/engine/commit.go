@@ -98,6 +98,7 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 		return history.Result{}, err
 	}
 	m.allocation, m.Operation.Author = id, c.author
+	c.clearRedundantUnattended(ctx, id, &m.Operation)
 	result, err := c.submitMutation(ctx, m)
 	if err == nil && result.IsRepetition && !caller.ReusableAt.IsZero() {
 		// With a wrong clock this is a new call too, so it gets an error, and not the recorded result.

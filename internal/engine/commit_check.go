@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -45,6 +46,16 @@ func runCommitCheck(ctx context.Context, operation *history.Operation) (Caller, 
 		operation.Request.ID.Sequence ^= xxh3.HashStringSeed(operation.Changes[0].Path, caller.RequestID.Origin)
 	}
 	return caller, err
+}
+
+// clearRedundantUnattended lets members record the conflict of a copy for its repetitions. They record none of an unattended
+// operation with any condition, and a copy may have one on its source, also from its confirmation.
+func (c Call) clearRedundantUnattended(ctx context.Context, id cluster.AllocationID, operation *history.Operation) {
+	if !operation.IsUnattended || operation.Request.ID.IsZero() || !operation.IsUnguardedCopy() {
+		return
+	}
+	read, err := c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	operation.IsUnattended = err != nil || read.Answer.State.Settings.LastWriterWins
 }
 
 // AlreadyAppliedError ends a write, without any effect, because another attempt with its Caller.RequestID has succeeded.

@@ -26,7 +26,7 @@ func TestConflictCheckCoversWholeWrite(t *testing.T) {
 		"equal-md5": testEqualMD5, "pruned-write-and-deletion": testPrunedWriteAndDeletion, "no-read-quorum": testNoReadQuorum,
 		"pruned-start": testPrunedStart, "delayed-copy": testDelayedCopy, "delayed-put": testDelayedPut,
 		"deletion-beyond-log": testDeletionBeyondRetainedLog, "forwarded-pruned-deletion": testPrunedDeletionWithoutReadQuorum,
-		"clock-step": testClockStep,
+		"clock-step": testClockStep, "repeated-unattended-copy": testRepeatedUnattendedCopy,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}

@@ -218,6 +218,11 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Two owners held one exclusive lock](two-holders-of-one-lock.md)
 - [The rename of a lost file released its only readable version](rename-released-readable-version.md)
 - [Spread content was deleted on an unchecked member's list](release-from-unchecked-replica.md)
+- [The first write to a paused home replaced a later save](first-write-to-a-paused-home.md)
+- [A node that had left erased a batch that the members had lost](lost-tail-was-released.md)
+- [A repeated copy forgot the conflict of its first attempt](repeated-copy-forgot-conflict.md)
+- [The result of a repetition expires with its first attempt](repetition-result-expires-early.md)
+- [A new kind of change was permitted to users by default](rights-were-a-deny-list.md)
 - [A takeover gave a false conflict](takeover-false-conflict.md)
 - [Three old disks rolled back a save that five members held](three-old-disks.md)
 - [Two recent disk images rolled back an acknowledged deletion](two-old-disks.md)

@@ -78,6 +78,13 @@ func (o *Operation) MayConflict() bool {
 	return false
 }
 
+// IsUnguardedCopy reports whether the operation is one copy without a condition on its target.
+// Unless the allocation is last-writer-wins, IsUnattended adds no check to it.
+func (o *Operation) IsUnguardedCopy() bool {
+	change, guarded := &o.Changes[0], collectGuardedPaths(o.Conditions)
+	return len(o.Changes) == 1 && (change.Kind == ChangeCopy || change.Kind == ChangeCopyVersion) && !guarded.hasPath(change.Path)
+}
+
 // overlap is a path that the current operation writes, and that has changed above its base version.
 type overlap struct {
 	path string

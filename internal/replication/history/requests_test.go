@@ -52,6 +52,17 @@ func TestRepetitionGetsTheFirstResultAlsoAfterAPrune(t *testing.T) {
 	require.Zero(t, r.countRequestKeys())
 }
 
+func TestKnownBugResultOfARepetitionExpiresWithItsFirstAttempt(t *testing.T) {
+	r := newTestReplica(t)
+	require.Equal(t, StatusCanceled, r.commitOperation(r.newAttempt(1, 1, cancellation)).Status)
+	r.time += int64(ResultLifetime / 2)
+	require.Equal(t, StatusOK, r.commitOperation(r.newAttempt(1, 2, makePut("a", "draft"))).Status)
+	r.time += int64(ResultLifetime/2) + 1
+	r.pruneAllRecords()
+	require.False(t, r.commitOperation(r.newAttempt(1, 3, makePut("a", "draft"))).IsRepetition, "the bug no longer shows")
+	t.Skip("known bug: the expiry of a canceled attempt deletes the key of a later one, so a further repetition is applied again")
+}
+
 func TestRepetitionKeepsAConflictUnlessOnlyItsAttemptWasChecked(t *testing.T) {
 	for _, c := range []struct{ isUnattended, lastWriterWins bool }{{false, false}, {true, false}, {true, true}} {
 		r := newTestReplica(t)
