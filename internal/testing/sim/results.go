@@ -28,6 +28,8 @@ type operation struct {
 	startTime                 time.Duration
 	// declaredAtStart is allocationModel.declared at startedAt.
 	declaredAtStart uint64
+	// widelyStoredAtStart is allocationModel.widelyStored at startedAt.
+	widelyStoredAtStart uint64
 	// creation is the operation that created the upload which this one completes, or nil.
 	creation *operation
 	// unresolvedCount counts the attempts that have not been reported as certainly not applied.
@@ -82,15 +84,15 @@ func (m *allocationModel) getFile(path string, version uint64) *history.File {
 
 // checkConflict requires an earlier write of the same path that was not acknowledged before o began.
 func (m *allocationModel) checkConflict(o *operation, baseVersion uint64) {
-	startedAt := o.startedAt
+	first := o
 	if o.creation != nil {
-		startedAt, baseVersion = o.creation.startedAt, o.creation.declaredAtStart
+		first, baseVersion = o.creation, o.creation.declaredAtStart
 	}
 	overlaps := func(other *operation) bool {
 		return other.writtenPaths&o.writtenPaths != 0 && other.result.Version > baseVersion &&
-			(other.acknowledgedAt == 0 || other.acknowledgedAt > startedAt)
+			(other.acknowledgedAt == 0 || other.acknowledgedAt > first.startedAt)
 	}
-	if !slices.ContainsFunc(m.applied, overlaps) && !m.mayHaveFalseConflict() {
+	if !slices.ContainsFunc(m.applied, overlaps) && m.getRequiredBase(first) == first.declaredAtStart {
 		m.sim.failf("operation %v with base version %d conflicts, but overlaps no write of its paths", o.submission.Operation.ID, baseVersion)
 	}
 }
