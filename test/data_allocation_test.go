@@ -87,11 +87,25 @@ func (s *spreadCluster) waitUntilOnlyFilesAreStored(expectedBytes int64) {
 	})
 }
 
+// requireSmallFilesStayLocal uses its own batch, which stages the files beyond its limit of inline content.
+func (s *spreadCluster) requireSmallFilesStayLocal() {
+	batch := s.film.NewBatch()
+	for index := range 12 {
+		path := fmt.Sprint("small/", index)
+		require.NoError(s.t, batch.Put(s.t.Context(), path, bytes.NewReader(makeContent(path, 250_000)), client.PutOptions{}))
+	}
+	_, err := batch.Commit(s.t.Context())
+	require.NoError(s.t, err)
+	require.Zero(s.t, s.getSummary().SpreadByteCount)
+	s.MustRun("rm", "-r", "film/small")
+}
+
 func TestLifeCycleOfASpreadAllocation(t *testing.T) {
 	t.Parallel()
 	s := startSpreadCluster(t, "spread", clustertest.Options{Nodes: 20})
 	groups := s.waitForDataGroups()
 	dataNames := s.listDataNames(groups)
+	s.requireSmallFilesStayLocal()
 	s.putRemoteFile("cli", newCLIFrontend(s.Cluster, "film").put)
 	// The refused save has stored its blob. The client seals that range after 30 s.
 	options := client.PutOptions{Condition: client.Condition{IfAbsent: true}}

@@ -100,6 +100,10 @@ func (c Call) PrepareBody(
 	if err != nil {
 		return PreparedBody{}, err
 	}
+	if isComplete {
+		// A small file stays in its allocation's own group, also if it is staged.
+		base.locations = nil
+	}
 	stream.Reader, stream.ComputeMD5 = io.MultiReader(bytes.NewReader(head), reader), stream.ComputeMD5 || isComplete
 	return c.stageStream(ctx, base, stream, getAttributes)
 }

@@ -223,6 +223,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A repeated copy forgot the conflict of its first attempt](repeated-copy-forgot-conflict.md)
 - [The result of a repetition expires with its first attempt](repetition-result-expires-early.md)
 - [A new kind of change was permitted to users by default](rights-were-a-deny-list.md)
+- [An edit could not replace a lost range](edit-of-lost-range.md)
+- [Small files were stored in data groups](small-files-in-data-groups.md)
 - [A takeover gave a false conflict](takeover-false-conflict.md)
 - [Three old disks rolled back a save that five members held](three-old-disks.md)
 - [Two recent disk images rolled back an acknowledged deletion](two-old-disks.md)

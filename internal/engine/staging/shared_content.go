@@ -114,8 +114,26 @@ func (c *confirmation) resolveSource(query history.Query, requiredVersion uint64
 		if requiredVersion == 0 || requiredVersion != condition.Version {
 			c.operation.Conditions = append(c.operation.Conditions, condition)
 		}
-		c.addFile(answer)
+		if change := c.findOnlyRangeWrite(); change != nil && answer.Status == history.StatusOK {
+			// A range that the write replaces may be lost.
+			c.request.Shared = append(c.request.Shared, change.ListKeptExtents(answer.File)...)
+		} else {
+			c.addFile(answer)
+		}
 	})
+}
+
+// findOnlyRangeWrite returns the operation's ChangeWriteRanges, if no other change shares content.
+func (c *confirmation) findOnlyRangeWrite() (found *history.Change) {
+	for index := range c.operation.Changes {
+		if change := &c.operation.Changes[index]; change.SharesContent() {
+			if found != nil || change.Kind != history.ChangeWriteRanges {
+				return nil
+			}
+			found = change
+		}
+	}
+	return found
 }
 
 // resolveParts needs no condition: a part that is replaced meanwhile is confirmed by the write that replaces it.

@@ -270,7 +270,10 @@ func TestCopiesAddNoRedundantConditions(t *testing.T) {
 }
 
 func TestRangeWriteConfirmsOnlyASourceThatItKeeps(t *testing.T) {
-	file := makeFile(7)
+	var file history.File
+	for _, sequence := range []uint64{7, 8} {
+		file.Extents = append(file.Extents, history.Extent{Blob: history.Blob{ID: cluster.UniqueID{Sequence: sequence}, Size: 1}, Length: 1})
+	}
 	for kind, expected := range map[history.PieceKind][]uint64{history.PieceSource: {7}, history.PieceHole: nil} {
 		change := history.Change{Kind: history.ChangeWriteRanges, Path: "a", Source: "a", Pieces: []history.Piece{{Kind: kind, Length: 1}}}
 		actual, err := resolveChange(change, func(history.Query) *history.Answer { return &history.Answer{File: &file} })

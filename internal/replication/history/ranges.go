@@ -97,6 +97,18 @@ func (x *extentIndex) slicePiece(piece Piece) ([]Extent, bool) {
 	return SliceExtents(x.extents[first:], piece.Offset-(x.ends[first]-x.extents[first].Length), piece.Length), true
 }
 
+// ListKeptExtents returns the extents of source that a ChangeWriteRanges refers to. It omits pieces outside source, which fail the change.
+func (h *Change) ListKeptExtents(source *File) (kept []Extent) {
+	index := makeExtentIndex(source.Extents)
+	for _, piece := range h.Pieces {
+		if piece.Kind == PieceSource {
+			extents, _ := index.slicePiece(piece)
+			kept = append(kept, extents...)
+		}
+	}
+	return kept
+}
+
 func (a *applier) applyWriteRanges(change *Change) Status {
 	source := new(File)
 	if change.SharesContent() {
