@@ -29,6 +29,8 @@ type rename struct {
 	checksBases bool
 	// isTargetDeleted replaces the target's base by the condition that it is still absent.
 	isTargetDeleted bool
+	// replacesOtherType means that a file is expected to replace a symbolic link, or the reverse.
+	replacesOtherType bool
 	// replaced, unless nil, is what the new name had when the sender created the source. It applies if the sender has no base.
 	replaced *entry
 }
@@ -63,6 +65,7 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 		if r.source.fileType.IsDir() {
 			return f.renameDirectory(ctx, r)
 		}
+		r.replacesOtherType = r.target != nil && r.target.fileType != r.source.fileType
 		return f.renameFile(ctx, r, oldName)
 	})
 }
@@ -165,9 +168,9 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 		if err := f.checkTarget(ctx, r); err != nil {
 			return err
 		}
-		var sourcePath string
+		var sourcePath, otherTypePath string
 		err := f.commitInDirectories(ctx, []*node{r.oldParent, r.newParent}, sharedWeight, func(m *engine.Mutation) {
-			sourcePath = r.source.getPath()
+			sourcePath, otherTypePath = r.source.getPath(), r.getOtherTypePath()
 			r.addFileRename(m)
 		}, r.applyFileRename)
 		switch failed := findFailedCondition(err); {
@@ -176,7 +179,9 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 		case failed.Kind == history.ConditionPrefixAbsent && r.mayReplace:
 			return syscall.EISDIR
 		case isNameTaken(err) && r.mayReplace:
-			r.isTargetDeleted = false
+			r.isTargetDeleted, r.replacesOtherType = false, r.replacesOtherType || failed.Path == otherTypePath
+		case failed.Kind == history.ConditionPresent:
+			r.replacesOtherType = false
 		case isNameTaken(err):
 			return syscall.EEXIST
 		case failed.Path == sourcePath && errors.Is(err, engine.ErrPathAbsent):
@@ -211,6 +216,14 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 	return f.refuseNameChange(r.source.volume, r.sender, conflictPath, copyName)
 }
 
+// getOtherTypePath returns the stored path of a link with the new name if the source is a file, and the reverse.
+func (r *rename) getOtherTypePath() string {
+	if r.source.entry.suffix == "" {
+		return r.newParent.getPath() + r.newName + posixattr.LinkSuffix
+	}
+	return r.newParent.getPath() + r.newName
+}
+
 func (r *rename) addFileRename(m *engine.Mutation) {
 	bases, sourcePath, targetPath := &r.source.volume.bases, r.source.getPath(), r.newParent.getPath()+r.newName
 	if base := bases.findRemovalBase(sourcePath, r.sender, &r.source.entry); r.checksBases && base != (stamp{}) {
@@ -228,12 +241,13 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 		} else if r.checksBases && base != (stamp{}) {
 			m.AddCondition(base.makeCondition(targetPath))
 		}
-		// A file replaces a symbolic link, and the reverse.
-		otherPath := targetPath
-		if r.source.entry.suffix == "" {
-			otherPath += posixattr.LinkSuffix
+		// The history has no deletion that deletes nothing, because the change feed would report it.
+		if otherPath := r.getOtherTypePath(); r.replacesOtherType {
+			m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: otherPath})
+			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: otherPath})
+		} else {
+			m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: otherPath})
 		}
-		m.AddChange(history.Change{Kind: history.ChangeDelete, Path: otherPath, IgnoreAbsent: true})
 	} else {
 		requireAbsentName(m, targetPath)
 	}
@@ -303,8 +317,15 @@ func (r *rename) moveSource(result *history.Result) {
 }
 
 func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
-	var hasFile bool
-	if f.runLocked(func() { hasFile = r.target != nil && r.target.hasUnpublishedFile() }); hasFile {
+	var hasFile, isUnknownToKernel bool
+	f.runLocked(func() {
+		hasFile, isUnknownToKernel = r.target != nil && r.target.hasUnpublishedFile(), r.source.lookupCount == 1
+	})
+	if isUnknownToKernel {
+		// The kernel would give the new name to the node of an earlier directory, which it has cached under the old one.
+		return errOutdatedNode
+	}
+	if hasFile {
 		return syscall.ENOTEMPTY
 	}
 	// The marker keeps the inode number, which would otherwise follow the path.

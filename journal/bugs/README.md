@@ -116,6 +116,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [One unavailable small file blocked its directory on a mount](mount-lookup-waits-for-content.md)
 - [An open trusted what the kernel had cached](mount-open-trusts-kernel-cache.md)
 - [Programs succeeded on an exhausted quota](mount-quota-fails-late.md)
+- [The change feed reported the deletion of a link that never existed](mount-rename-deletes-absent-link.md)
 - [A rename of a file to its own name deadlocked](mount-rename-to-own-name.md)
 - [A mount opened the files of a deleted snapshot](mount-reused-snapshot-name.md)
 - [An unmount discarded closed files](mount-unmount-drops-releases.md)

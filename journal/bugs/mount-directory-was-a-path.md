@@ -24,6 +24,9 @@ While fixing those, a third case showed: `rm` of a listed file that had become a
 **Failed attempt.** `ESTALE` from each lookup in a replaced directory broke `mkdir` by path for 1 s: the kernel repeats no `mkdir` or `symlink` whose lookup has failed.
 While the name may be cached, an absent name is now `ENOENT`, and the creation gets `ESTALE`. If the directory has become a link, those two calls still fail once.
 
+The first version also let a rename resolve its source anew, while the kernel moved the cached node of an earlier directory to the new name. Its files were then absent for 1 s.
+A seeded model test found that in 1 of 48 seeds. Such a rename now gets `ESTALE`, and is repeated (`TestFiles/RenameOfCachedDirectory`).
+
 **Left.** A directory without a marker that is renamed and then filled again by S3 looks unchanged. Nothing stored at that path differs, and the kernel does not say which directories are in use.
 
 **Test.** `TestFiles`: `ReplacedWorkingDirectory`, `PathThroughReplacedDirectory`, `SaveBelowLink` and `RemovalOfCachedName` failed before. `RewrittenMarker` and `RestoredDirectory` guard what worked.

@@ -24,6 +24,7 @@ var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"OpenAfterListingAndAppend": testOpenAfterListingAndAppend, "OpenBesideStat": testOpenBesideStat,
 	"OpenOfReplacedLink": testOpenOfReplacedLink, "OpenWithoutLookup": testOpenWithoutLookup, "RenameToOwnName": testRenameToOwnName,
 	"RemovalOfCachedName": testRemovalOfCachedName, "ReusedSnapshotName": testReusedSnapshotName,
+	"RenameDeletesOnlyOtherType": testRenameDeletesOnlyOtherType,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -157,6 +158,24 @@ func testRemovalOfCachedName(t *testing.T, f *fixture) {
 	require.NoError(t, os.Rename(f.second.getPath("link"), f.second.getPath("latest")))
 	require.NoError(t, syscall.Unlink(f.first.getPath("latest")))
 	require.Empty(t, f.second.listNames("."))
+}
+
+// testRenameDeletesOnlyOtherType reads the history, as the change feed does.
+func testRenameDeletesOnlyOtherType(t *testing.T, f *fixture) {
+	f.first.requireScript("echo a >cut; sed -i s/a/b/ cut; ln -s target link; mv -T link cut; echo c >file; mv -T file cut")
+	f.second.requireFile("cut", "c\n")
+	var deletedPaths []string
+	for record, err := range f.Log(t.Context()) {
+		require.NoError(t, err)
+		for _, operation := range record.Operations {
+			for _, change := range operation.Changes {
+				if change.Kind == "delete" {
+					deletedPaths = append(deletedPaths, change.Path)
+				}
+			}
+		}
+	}
+	require.ElementsMatch(t, []string{"cut", "cut.rclonelink"}, deletedPaths)
 }
 
 func testReusedSnapshotName(t *testing.T, f *fixture) {

@@ -21,7 +21,7 @@ var directoryTests = map[string]func(*testing.T, *fixture){
 	"ReplacedWorkingDirectory": testReplacedWorkingDirectory, "PathThroughReplacedDirectory": testPathThroughReplacedDirectory,
 	"RewrittenMarker": testRewrittenMarker, "RestoredDirectory": testRestoredDirectory, "SaveBelowLink": testSaveBelowLink,
 	"DirectoryInodes": testDirectoryInodes, "DirectoryTimes": testDirectoryTimes, "SeekAfterDeletions": testSeekAfterDeletions,
-	"LongestPaths": testLongestPaths,
+	"LongestPaths": testLongestPaths, "RenameOfCachedDirectory": testRenameOfCachedDirectory,
 }
 
 // openDirectory returns a descriptor, which refers to the directory as a working directory does.
@@ -83,6 +83,17 @@ func testPathThroughReplacedDirectory(t *testing.T, f *fixture) {
 			require.Empty(t, f.second.listNames(parent+"/old"), script)
 		}
 	}
+}
+
+// testRenameOfCachedDirectory lets the mount, but not the kernel, learn that the directory "a" has moved.
+func testRenameOfCachedDirectory(t *testing.T, f *fixture) {
+	f.first.requireScript("mkdir a next; echo final >next/file")
+	f.first.listNames(".")
+	require.NoError(t, unix.Rename(f.second.getPath("a"), f.second.getPath("old")))
+	f.first.statFile("old")
+	require.NoError(t, unix.Rename(f.second.getPath("next"), f.second.getPath("a")))
+	require.NoError(t, unix.Rename(f.first.getPath("a"), f.first.getPath("b")))
+	f.first.requireFile("b/file", "final\n")
 }
 
 func testRewrittenMarker(t *testing.T, f *fixture) {
