@@ -224,6 +224,7 @@ func codeBase(b *base, c *codec.Codec) {
 		}
 		codec.Uint(c, &origin.minVersion)
 	})
+	codec.Uint(c, &b.extendedVersion)
 	codec.Int(c, &b.scope)
 	codec.Uint(c, &b.removal)
 	failure := uint32(b.failure)

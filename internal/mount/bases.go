@@ -20,6 +20,8 @@ type base struct {
 	stamp  stamp
 	// origin, unless nil, is the open with which holder began to write a path that it had not read, as it does for a temporary file.
 	origin *creation
+	// extendedVersion, unless 0, is the history.File.Version from which only appends of the same user have led to stamp.
+	extendedVersion uint64
 	// scope selects the processes that inherit the base. A value above 0 limits them to the descendants of holder.lineage[scope-1].
 	scope   int32
 	removal removal
@@ -157,6 +159,10 @@ func (t *baseTable) recordRead(path string, p process, seen *entry) {
 			if b.removal != notRemoved && b.isInheritedBy(reader) {
 				b.scope = emptyScope
 			}
+			// The session now knows that the path has another's file.
+			if b.failure == syscall.ESTALE && b.holder.sharesSession(reader) {
+				b.failure = 0
+			}
 			// A command that reads its own output back, as Git does with a commit's message, must not restrict later commands.
 			if index := reader.findCommonAncestor(b.holder); b.isSaver && b.stamp == seen.stamp && index >= 0 {
 				scope = int32(index + 1)
@@ -186,7 +192,7 @@ func (t *baseTable) recordChange(path string, p process, stored stamp, opened *c
 			own.origin = opened
 		}
 		if own.isHint && own.stamp != stored {
-			own.stamp, own.isSaver = stored, false
+			own.stamp, own.isSaver, own.extendedVersion = stored, false, 0
 		}
 		if isPending && own.stamp == stored {
 			own.failure = syscall.EIO
@@ -242,7 +248,7 @@ func (t *baseTable) recordReplacement(path string, p process, replaced stamp, sa
 		for i := range bases {
 			b := &bases[i]
 			isCurrent := b.stamp == replaced || replaced.contentVersion == 0 && b.removal >= removedSameVersion
-			b.isSaver, b.failure = b == own, 0
+			b.isSaver, b.failure, b.extendedVersion = b == own, 0, 0
 			if b == own || isCurrent && b.holder.userID == p.userID {
 				b.stamp, b.scope, b.removal = saved.stamp, emptyScope, notRemoved
 			} else if b.origin = nil; b.stamp == previous && b.isInheritedBy(saver) {
@@ -265,15 +271,29 @@ func (t *baseTable) recordReplacement(path string, p process, replaced stamp, sa
 }
 
 // recordAppend advances only the bases that were current, because an append succeeds without its process having seen the file.
-func (t *baseTable) recordAppend(path string, saver process, previous, saved stamp) {
+func (t *baseTable) recordAppend(path string, p process, previous *entry, saved stamp) {
+	saver := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
+		extendedVersion := findExtendedVersion(bases, p.userID, previous)
 		for i := range bases {
-			if b := &bases[i]; b.holder.userID == saver.userID && b.stamp == previous {
-				b.stamp, b.failure = saved, 0
+			if b := &bases[i]; b.holder.userID == p.userID && b.stamp == previous.stamp {
+				b.stamp, b.failure, b.extendedVersion = saved, 0, extendedVersion
+			} else if b.holder == saver && b.isHint {
+				b.stamp, b.failure, b.extendedVersion, b.isSaver = saved, 0, extendedVersion, false
 			}
 		}
 		return bases
 	})
+}
+
+// findExtendedVersion returns the last history.File.Version of stored that is no append by userID, or a later one.
+func findExtendedVersion(bases []base, userID uint32, stored *entry) uint64 {
+	for _, b := range bases {
+		if b.extendedVersion != 0 && b.stamp == stored.stamp && b.holder.userID == userID {
+			return b.extendedVersion
+		}
+	}
+	return stored.fileVersion
 }
 
 // recordRename follows the rename of moved from sourcePath. The renamer has seen it at targetPath only if it had at sourcePath.

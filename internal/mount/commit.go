@@ -176,7 +176,7 @@ func (f *fileSystem) applySave(n *node, result *history.Result, prepared *conten
 	n.entry.size, n.entry.attributes, n.edit = e.size, engine.DecodeAttributes(prepared.Body.Attributes), nil
 	if e.isAppend {
 		n.entry.appendBase = previous.appendBase
-		n.volume.bases.recordAppend(n.getPath(), e.saver, previous.stamp, n.entry.stamp)
+		n.volume.bases.recordAppend(n.getPath(), e.saver, &previous, n.entry.stamp)
 	} else {
 		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, &n.entry)
 	}

@@ -101,9 +101,8 @@ func (f *fileSystem) checkSource(r *rename) error {
 	}
 }
 
-// checkTarget refuses to replace a file that was saved after the sender's session began to write the source,
-// as the close of a save in place would.
-// Otherwise it sets r.replaced. It first uses the kernel's lookup, and reads the name if it is called again.
+// checkTarget refuses to replace a file that was saved after the sender's session began to write the source, as the close of a save
+// in place would. Otherwise it sets r.replaced. It first uses the kernel's lookup, and reads the name if it is called again.
 func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	v, found := r.source.volume, entry{}
 	if r.replaced != nil {
@@ -113,6 +112,7 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	}
 	var opened *creation
 	var path string
+	var changeVersion uint64
 	var isChecked, isSeen bool
 	f.runLocked(func() {
 		if r.replaced == nil && r.target != nil {
@@ -121,11 +121,12 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 		opened, path = v.bases.findOrigin(r.source.getPath(), r.sender, r.source.entry.stamp), r.newParent.getPath()+r.newName
 		isChecked = r.mayReplace && opened != nil && v.bases.findBase(path, r.sender, &found) == stamp{}
 		isSeen = v.bases.isSavedByUser(path, r.sender.userID, found.stamp)
+		changeVersion = findExtendedVersion(v.bases.getBases(path), r.sender.userID, &found)
 	})
 	if r.replaced = nil; !isChecked || !found.fileType.IsRegular() {
 		return nil
 	}
-	if r.replaced = &found; isSeen || found.size == 0 || found.fileVersion <= opened.minVersion {
+	if r.replaced = &found; isSeen || found.size == 0 || changeVersion <= opened.minVersion {
 		return nil
 	}
 	var version uint64
@@ -133,11 +134,12 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 		version, err = v.Handle.BeginCall().ReadVersionAt(ctx, path, opened.startedAt)
 		return err
 	})
-	if err != nil || found.fileVersion <= version {
+	if err != nil || changeVersion <= version {
 		return err
 	}
-	// A change of the attributes advances fileVersion too. If the earlier version cannot be read, the target counts as saved.
-	query := history.Query{Kind: history.QueryFile, Path: path, AtVersion: true, Version: max(version, opened.minVersion), HasRange: true}
+	// New attributes and a directory's rename advance fileVersion too. If the earlier version cannot be read, the target counts as saved.
+	query := history.Query{Kind: history.QueryFile, AtVersion: true, Version: max(version, opened.minVersion), HasRange: true}
+	f.runLocked(func() { query.Path = v.findEarlierPath(path, query.Version) })
 	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
 	if err == nil && result.Answer.File != nil && makeEntry(path, result.Answer.File).stamp == found.stamp {
 		return nil
@@ -346,6 +348,7 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 	}, func(result *history.Result) {
 		r.moveSource(result)
 		r.source.volume.bases.renamePrefix(sourcePath, targetPath+"/", r.sender)
+		r.source.volume.recordDirectoryRename(directoryRename{sourcePath, targetPath + "/", result.Version})
 	})
 	switch {
 	case errors.Is(err, engine.ErrPathAbsent):

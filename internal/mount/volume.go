@@ -41,7 +41,9 @@ type volume struct {
 	// fileSystem.mutex guards the fields below.
 	bases baseTable
 	quota quotaEstimate
-	locks map[lockKey]*ownedLock
+	// directoryRenames are the last ones of this mount, in their order.
+	directoryRenames []directoryRename
+	locks            map[lockKey]*ownedLock
 	// grantCount is the number of lock requests that the members have granted.
 	grantCount uint64
 	// lockedAt is the time of the last one. cachedNames is in the order of time.

@@ -13,3 +13,6 @@ After a conflict, the name has another machine's file, and the rename is refused
 **Test.** `TestConflicts/RenameAfterFailedSave`, `RenameAfterConflict` and `RenameAfterKilledMount`.
 
 **Cost.** One more record in the log of bases for each save.
+
+**A regression.** The refusal after a conflict also met a user who had read the colleague's version and moved it aside (`mount_conflict_refuses_later_move_of_read_file`, found by a model).
+A read in the same session now ends it. `TestConflicts/MoveAfterConflict` shows it.

@@ -32,6 +32,9 @@ The table had one entry for each path, with flags that described the whole mount
   Beyond the limit, the table keeps the lowest version that the evicted process has read, and refuses it any file that has changed since.
 - **Hidden processes** are identified through a pidfd.
 
+The check of `mv` at first took the shell's own append to the target, and its own rename of the directory, for a colleague's save (`mount_own_change_refuses_rename_over_file`).
+A base now remembers where its user's appends began, and the mount undoes its last renames before it reads the earlier target. `TestConflicts/RenameAfterOwnChange` shows both.
+
 ## Options that were rejected
 
 | Option | Why not |

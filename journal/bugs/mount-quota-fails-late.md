@@ -13,3 +13,6 @@ The holder of a lock is exempt, because SQLite must be able to write its rollbac
 
 **Cost.** One read when the mount starts. With a quota, up to one more each second in which a file is opened for writing.
 The first save after a quota is introduced, and any save that the total quota or full nodes refuse, still fails only at its close.
+
+**A regression.** At first a refused append made its edit incomplete too, so an open log lost its unsaved lines and failed for good (`mount_full_quota_stops_open_log_for_good`, found by a model).
+An append that is refused whole leaves no gap, so only that write fails. `TestConflicts/AppendBeyondQuota` shows it.

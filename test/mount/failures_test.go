@@ -22,7 +22,8 @@ import (
 var failureTests = map[string]func(*testing.T, *fixture){
 	"RenameAfterFailedSave": testRenameAfterFailedSave, "RenameAfterConflict": testRenameAfterConflict,
 	"RenameAfterKilledMount": testRenameAfterKilledMount, "WriteBeyondQuota": testWriteBeyondQuota,
-	"SynchronousWrite": testSynchronousWrite,
+	"SynchronousWrite": testSynchronousWrite, "AppendBeyondQuota": testAppendBeyondQuota, "MoveAfterConflict": testMoveAfterConflict,
+	"RenameAfterOwnChange": testRenameAfterOwnChange,
 }
 
 func (f *fixture) setQuota(size int) {
@@ -83,6 +84,42 @@ func testWriteBeyondQuota(t *testing.T, f *fixture) {
 	f.setQuota(2000)
 	writeText(t, file, makeText("raised", 2000))
 	require.NoError(t, file.Close())
+}
+
+func testAppendBeyondQuota(t *testing.T, f *fixture) {
+	f.setQuota(10)
+	log := f.startMount(f.GetName()).openFile("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	writeText(t, log, "first,")
+	_, err := log.WriteString("refused,")
+	require.ErrorIs(t, err, syscall.EDQUOT)
+	f.setQuota(100)
+	writeText(t, log, "second")
+	require.NoError(t, log.Close())
+	f.RequireFile("log", []byte("first,second"))
+}
+
+func testMoveAfterConflict(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("original"))
+	f.first.requireScript("cat file")
+	f.PutFile("file", []byte("theirs"))
+	_, err := f.first.runScript("printf ours | dd of=file")
+	require.Error(t, err)
+	f.first.requireScript("cat file; mv file theirs")
+}
+
+func testRenameAfterOwnChange(t *testing.T, f *fixture) {
+	for _, name := range []string{"log", "draft/cut", "shared"} {
+		f.PutFile(name, []byte("old"))
+	}
+	f.first.requireScript("echo header >log.new; echo 1 >>log; echo 2 | cat >>log; mv log.new log")
+	f.first.requireScript("echo new >draft/cut.new; mv draft final; mv final/cut.new final/cut")
+
+	// An own append does not hide an earlier one from another machine.
+	f.first.requireScript("echo header >shared.new; printf ,ours >>shared")
+	f.second.requireScript("printf ,theirs >>shared")
+	_, err := f.first.runScript("printf ,ours >>shared; mv shared.new shared")
+	require.Error(t, err)
+	f.RequireFile("shared", []byte("old,ours,theirs,ours"))
 }
 
 func testSynchronousWrite(t *testing.T, f *fixture) {
