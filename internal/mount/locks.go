@@ -272,7 +272,10 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 	for _, saved := range append(others, locked...) {
 		if saveErr := f.saveFile(ctx, saved, nil, nil); saveErr != nil {
 			onFailure(saved)
-			err = cmp.Or(err, saveErr)
+			// The close of another file reports its conflict. Here it would mean that the locked file was refused.
+			if !errors.Is(saveErr, errConflict) || slices.Contains(locked, saved) {
+				err = cmp.Or(err, saveErr)
+			}
 		}
 	}
 	return err

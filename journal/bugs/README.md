@@ -103,6 +103,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A copy of an object onto itself reverted a save](metadata-copy-reverts-save.md)
 - [The migration of a record misjudged subdirectories](migration-of-records.md)
 - [The gateway served requests as other ones](misread-s3-requests.md)
+- [A close reported the conflict of another file](mount-close-reports-other-conflict.md)
 - [Two directories had one inode number](mount-directories-share-inode.md)
 - [A directory's time hid new files from Git and Python](mount-directory-time.md)
 - [A mount's directory was whatever had its path](mount-directory-was-a-path.md)

@@ -2,7 +2,7 @@
 
 Status: current
 
-Found by the fault test, in one run of the episodes that CI omitted, with `--bulk-dirs`.
+Found by the fault test, in one run of the episodes that CI omitted, with `--bulk-dirs`. An independent test, by a model, found the same for the expiry of a snapshot (`snapshot_expiry_ends_reads_with_four_nodes_down`).
 
 **Symptom.** The load had stopped, and all ten members agreed. After the kill of four nodes for the final reads, each listing of one allocation failed after 4 s: "a write at version 10459 is undecided".
 The run was stopped after 10 minutes. Any fault test in CI could have hung in the same way.

@@ -104,6 +104,21 @@ func testUnlockSavesJournal(t *testing.T, f *fixture) {
 	}
 }
 
+// testConflictOfAnotherFile writes an unrelated file under a lock, as another thread of the holder may.
+func testConflictOfAnotherFile(t *testing.T, f *fixture) {
+	f.PutFile("database", []byte("old"))
+	f.PutFile("scene", []byte("old"))
+	database, scene := f.first.openFile("database", os.O_RDWR), f.first.openFile("scene", os.O_RDWR)
+	require.NoError(t, lockRange(database, unix.F_WRLCK, 0, 0))
+	writeTextAt(t, scene, "own", 0)
+	f.PutFile("scene", []byte("colleague"))
+	writeTextAt(t, database, "new", 0)
+	require.NoError(t, database.Close())
+	f.RequireFile("database", []byte("new"))
+	require.ErrorIs(t, scene.Close(), syscall.ESTALE)
+	f.RequireFile("scene", []byte("colleague"))
+}
+
 // testLockBesideOutdatedEdit also requires that the refused lock is not left held.
 func testLockBesideOutdatedEdit(t *testing.T, f *fixture) {
 	f.PutFile("records", []byte("old old"))
