@@ -168,3 +168,12 @@ A model that wrote none of these changes read their diffs, and ran the mutants t
 
 `TestForcedRemovalOfFiveEmptyNodesLeavesAUsableCluster` failed with "fewer than 5 members have its name". That error came from a rule of the unmerged work, which gave a creation 4 s to reach five members.
 `TestRollingUpgradeFailsNoRequest` once failed from the same rule. The cause of its failure in CI was not recorded.
+
+## Episodes and tests that CI omitted
+
+`TestPromisesHoldOnTwoDevices` now runs `rotation`, `frontends`, `controllers`, `split` and `wipe` with `--bulk-dirs`, in about 35 s beside other clusters. `mount-lease` takes 35 s by itself, and `overload` would starve those clusters, so both stay out.
+Of six runs of all seven episodes with `--bulk-dirs`, four passed. The others found [an undecided prune](bugs/prune-blocks-listings.md) and [a false error of `close`](bugs/mount-close-reports-other-conflict.md).
+
+The two tests of conflicts that need `OSTRAKA_LONG_TESTS` passed once. One takes 200 s, and the other depends on a timeout of 30 ms, so CI still omits them.
+
+The simulator reached the mutant `spread-publishes-in-sealed-range` so rarely that it survived after a change of the schedules. A test of the history now detects it.

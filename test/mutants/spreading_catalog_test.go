@@ -9,7 +9,9 @@ const (
 )
 
 var _ = registerMutants([]mutant{
-	{"spread-publishes-in-sealed-range", severalGroupsTest, []edit{{ownerFile, "isFound && !record.isSealed &&", "isFound &&"}}},
+	{"spread-publishes-in-sealed-range", "internal/replication/history.TestOwnerPublishesOnlyReservedBlobs", []edit{
+		{ownerFile, "isFound && !record.isSealed &&", "isFound &&"},
+	}},
 	{"spread-stores-in-closed-range", severalGroupsTest, []edit{{dataFile, "isClosed || a.isCounterUsed", "isClosed && a.isCounterUsed"}}},
 	{"spread-keeps-abandoned-blob", severalGroupsTest, []edit{{dataFile, "range abandoned {", "range abandoned[:0] {"}}},
 	{"spread-deletes-published-blob", severalGroupsTest, []edit{{dataFile, "isPublished[blob] = true", "isPublished[blob] = false"}}},
