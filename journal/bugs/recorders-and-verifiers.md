@@ -13,7 +13,7 @@ Found by independent tests of the recovery and of the operator's tools, by model
 **Cause.** The thresholds for acknowledging a change and for trusting a state had grown separately.
 
 **Fix.** One rule, in `recovery/recorders.go`: the nodes that record a change outnumber by three those that may be unreported when its absence is relied on. Two of the three may have old disks.
-Every creation, deletion and adoption of a name now has such recorders. A state that no node has contradicted therefore has every name once three quarters have called, and a new phase lets it create, list and deny them.
+Every creation, deletion and adoption of a name now has such recorders. A state that no node has contradicted therefore has every name once two thirds have called, and a new phase lets it create, list and deny them.
 It still changes no group with too few heard members, and places no allocation there. The name itself must reach 7 members, like a write.
 
 | Option for revocations | Verdict |
@@ -24,6 +24,10 @@ It still changes no group with too few heard members, and places no allocation t
 
 An earlier attempt required 5 members within 4 s, and failed twice on a loaded machine. Its client waited for every member before it repeated any request, so one silent member kept those that had refused from being asked again.
 That is a possible cause, and was not shown to be the actual one. Each member is now asked on its own, and members that are up and merely slow get 20 s.
+
+**A replaced rack after a power cut** (`recovery_replaced_rack_waits_for_force_after_power_cut`). An empty disk registers only once the state has every group, which took three quarters of the nodes.
+So the disks of one of three racks waited for good. The share that may be unreported is now a third, and the recorders grow with it: from 19 nodes on, a creation and a join need more than a third to run.
+More empty disks than that still wait, because they may be unmounted ones that alone know a group. Test: `TestEmptyDisksOfOneOfThreeRacksRegisterAfterAPowerCut`.
 
 **Tests.** `TestTwoOldDisksHideNoAcknowledgedChange` simulates each kind of change on 10 to 24 nodes. `recorders_test.go` in `internal/controlplane/server`, `TestStateIsIncompleteWhileAReadQuorumIsUnreported`
 and `TestNamingNeedsAWriteQuorum` run the real code. Each threshold has a mutant.

@@ -21,3 +21,6 @@ A state without groups now ignores the catalog and the keys of a node that it do
 **Tests.** `provisional_keys_test.go` in `internal/controlplane/server` and `recovery`, each with a mutant.
 
 **Cost.** `repair pause` is unavailable in a cluster that has never had 10 nodes. No format changes.
+
+**What remains.** An image from before the first node has the nodes' origin, so nothing marks the keys that are created on it
+(`TestKnownBugImageFromBeforeTheFirstNodeKeepsTheKeysOfARevokedKey`). The state does not record which of its keys are later than the image, and revoking them all would take valid ones.

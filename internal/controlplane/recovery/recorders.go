@@ -12,8 +12,8 @@ import (
 const (
 	// maxForgetfulRecorders is the number of a change's recorders that may return with an old or empty disk.
 	maxForgetfulRecorders = 2
-	// unreportedNodeDivisor gives the share of a large cluster that a verification may leave unreported.
-	unreportedNodeDivisor = 4
+	// unreportedNodeDivisor gives the share of a large cluster that a verification may leave unreported: one of three racks.
+	unreportedNodeDivisor = 3
 )
 
 // CountRequiredVerifiers returns how many nodes it takes to verify the state, or to know its revocations.
@@ -22,7 +22,7 @@ func CountRequiredVerifiers(s *state.State) int { return min(cluster.DataCount, 
 
 // CountToleratedUnreportedNodes returns the most nodes that may be unreported while a verification denies a name or a key.
 func CountToleratedUnreportedNodes(s *state.State) int {
-	return max(cluster.WriteQuorum-1, countExpectedNodes(s)/unreportedNodeDivisor)
+	return max(cluster.WriteQuorum-1, (countExpectedNodes(s)+unreportedNodeDivisor-1)/unreportedNodeDivisor)
 }
 
 // CountRevocationRecorders returns how many nodes must record a change on which UseKeys relies: any loss of access.

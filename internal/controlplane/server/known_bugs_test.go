@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -70,4 +72,24 @@ func TestKnownBugTwoOldDisksAndFiveAbsentMembersHideANewGroup(t *testing.T) {
 	waitUntil(t, c.isCurrent)
 	require.ErrorIs(t, getError(c.admin.ReloadAllocation(t.Context(), film.Name)), api.ErrNotFound, "the bug no longer shows")
 	t.Skip("known bug: a recovery ends without 5 nodes, which can be the only ones to know a group that 7 members have recorded")
+}
+
+func TestKnownBugImageFromBeforeTheFirstNodeKeepsTheKeysOfARevokedKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	second, directory, image := c.createKey(api.KeyOptions{Admin: true}), c.configs[0].DataDirectory, filepath.Join(t.TempDir(), "image")
+	c.stopAllControllers()
+	require.NoError(t, os.CopyFS(image, os.DirFS(directory)))
+	c.restartControllersWithout(nil)
+	nodes := c.startNodes(cluster.MemberCount)
+	waitUntil(t, func() bool { return c.connectKey(second, c.addresses...).RevokeKey(t.Context(), c.secrets.AdminKey.ID) == nil })
+	closeNodes(nodes)
+	c.stopAllControllers()
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(image, directory))
+	c.restartControllersWithout(nil)
+	created := c.createKey(api.KeyOptions{Admin: true})
+	c.restartNodes(nodes...)()
+	require.NoError(t, c.tryKey(created), "the bug no longer shows")
+	t.Skip("known bug: an image without nodes needs no verifier, and its recovery keeps the keys that a revoked key has created")
 }

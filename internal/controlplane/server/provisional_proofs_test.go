@@ -81,3 +81,19 @@ func TestLargeClusterAdmitsAnEmptyDiskBesideAnUnreportedGroup(t *testing.T) {
 	require.True(t, empty.LostState)
 	require.False(t, c.allowsBackup())
 }
+
+func TestEmptyDisksOfOneOfThreeRacksRegisterAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(21)
+	members, others := splitMembers(nodes, c.fetchGroup(c.createAllocation("film").ID.Group))
+	emptied, intact := slices.Concat(members[:4], others[:3]), slices.Concat(members[4:], others[3:])
+	c.restartControllersWithout(nodes)
+	c.restartNodes(intact...)()
+	waitUntil(t, c.isCurrent)
+	for _, node := range emptied {
+		node.disk, node.directory = memoryDisk{}, t.TempDir()
+	}
+	c.restartNodes(emptied...)()
+	waitUntil(t, c.allowsBackup)
+}

@@ -20,10 +20,10 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// smallestLargeClusterSize is the lowest number of nodes of which a quarter is a write quorum.
-const smallestLargeClusterSize = 28
+// smallestLargeClusterSize is the lowest number of nodes of which a third, rounded up, is a write quorum.
+const smallestLargeClusterSize = 19
 
-// largeClusterRecorderCount nodes record a creation in a cluster of 12 to 27.
+// largeClusterRecorderCount nodes record a creation in a cluster of 12 to 18.
 const largeClusterRecorderCount = 9
 
 // startNodeThatSyncsInReports returns a function that decodes a recovery record as a crash would leave it.
@@ -97,7 +97,7 @@ func TestLargeClusterIsCompleteOnceEachGroupHasSixHeardMembers(t *testing.T) {
 
 	c.restartControllersWithout(slices.Concat(members[5:], others[2:]))
 	c.restartNodes(slices.Concat(members[4:], others[4:])...)()
-	require.False(t, c.isCurrent(), "8 nodes are unreported, which is more than a quarter")
+	require.False(t, c.isCurrent(), "8 nodes are unreported, which is more than a third")
 	c.restartNodes(others[3])()
 	c.createAllocation("later")
 	waitUntil(t, c.allowsBackup)

@@ -1,11 +1,11 @@
 """Nodes with replaced disks must catch up without a command, also if the controllers restarted meanwhile.
 
 Steps:
-1. Run 21 nodes in 3 failure domains, with 4 allocations whose files are on all 10 members.
-2. Kill the controllers and the 7 nodes of one domain. Empty those 7 disks. Start all of them; the controllers' disks are intact.
+1. Run 20 nodes in 5 failure domains, with 4 allocations whose files are on all 10 members.
+2. Kill the controllers and the 8 nodes of two domains. Empty those 8 disks. Start all of them; the controllers' disks are intact.
    CONTROL=1 leaves the controllers running.
 
-Expected: within 45 s, all 21 nodes are up, and allocations can be listed and created.
+Expected: within 45 s, all 20 nodes are up, and allocations can be listed and created.
 """
 
 import time
@@ -14,10 +14,10 @@ from lib.harness import IS_CONTROL, check_promise, start_cluster
 from lib.processes import get_status, kill_processes, read_command, restart_nodes, spawn_process
 
 CONTROLLERS: list[str] = [] if IS_CONTROL else ["controller-0", "controller-1", "controller-2"]
-EMPTIED_NODES: range = range(0, 21, 3)
+EMPTIED_NODES: list[int] = [index for index in range(20) if index % 5 < 2]
 
-with start_cluster(nodes=21) as cluster:
-    restart_nodes(cluster, {index: {"failure_domain": f"rack-{index % 3}"} for index in range(21)})
+with start_cluster(nodes=20) as cluster:
+    restart_nodes(cluster, {index: {"failure_domain": f"rack-{index % 5}"} for index in range(20)})
     time.sleep(3)
     cluster.wait_healthy()
     for index in range(4):
@@ -38,9 +38,9 @@ with start_cluster(nodes=21) as cluster:
     exit_codes["create"] = cluster.run_cli("allocation", "create", "new").returncode
     for index in range(4):
         exit_codes[f"put film-{index}"] = cluster.run_cli("put", "-", f"film-{index}/second", stdin=b"content").returncode
-    if up_count != 21:
-        cluster.require_cli("nodes", "remove", "--force", *(f"node-{index}" for index in EMPTIED_NODES[:2]))
+    if up_count != 20:
+        cluster.require_cli("nodes", "remove", "--force", *(f"node-{index}" for index in EMPTIED_NODES[:3]))
         print("after the removal:", cluster.run_cli("status", "--wait-healthy", "--timeout", "30s").stdout.decode())
     for index in range(4):
         check_promise(cluster.run_cli("get", f"film-{index}/file", "-").stdout == b"content", f"film-{index}/file is unreadable")
-    check_promise(up_count == 21 and not any(exit_codes.values()), f"nodes_up={up_count}, expected 21; exit codes={exit_codes}")
+    check_promise(up_count == 20 and not any(exit_codes.values()), f"nodes_up={up_count}, expected 20; exit codes={exit_codes}")
