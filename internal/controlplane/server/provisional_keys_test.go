@@ -1,7 +1,9 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +21,16 @@ func (c *testCluster) tryKey(key security.AccessKey) error {
 	return err
 }
 
+// requireWriteIsUnavailable repeats a write whose context ends during an attempt, because the outcome of that one is unknown.
+func requireWriteIsUnavailable(t *testing.T, write func(context.Context) error) {
+	var err error
+	waitUntil(t, func() bool {
+		err = write(newShortContext(t))
+		return !errors.Is(err, api.ErrOutcomeUnknown)
+	})
+	require.ErrorIs(t, err, api.ErrUnavailable)
+}
+
 func TestRevokedFirstAdminKeyChangesNothingThroughEmptyControllers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
@@ -27,7 +39,7 @@ func TestRevokedFirstAdminKeyChangesNothingThroughEmptyControllers(t *testing.T)
 	closeNodes(nodes)
 	c.wipeControllersWithout(nil)
 	created := c.createKey(api.KeyOptions{Admin: true})
-	require.ErrorIs(t, c.admin.SetRepairPaused(newShortContext(t), true), api.ErrUnavailable)
+	requireWriteIsUnavailable(t, func(ctx context.Context) error { return c.admin.SetRepairPaused(ctx, true) })
 
 	c.restartNodes(nodes...)()
 	c.admin = c.connectKey(second, c.addresses...)
@@ -64,7 +76,9 @@ func TestBackupFromBeforeTheFirstNodeCreatesNoKey(t *testing.T) {
 	c := startCluster(t, 1)
 	c.configs[0].RestoreFrom = c.writeBackup()
 	c.wipeControllersWithout(nil)
-	require.ErrorIs(t, getError(c.admin.CreateKey(newShortContext(t), api.KeyOptions{Admin: true}, nil)), api.ErrUnavailable)
+	requireWriteIsUnavailable(t, func(ctx context.Context) error {
+		return getError(c.admin.CreateKey(ctx, api.KeyOptions{Admin: true}, nil))
+	})
 	c.startNodes(1)
 	c.createKey(api.KeyOptions{Admin: true})
 }
@@ -79,7 +93,7 @@ func TestLaterKeyIsNotDeniedBeforeTheNodesAreHeard(t *testing.T) {
 		loseKey()
 		require.ErrorIs(t, getError(api.Connect(newShortContext(t), c.newKeyConfig(key, c.addresses...))), api.ErrUnavailable)
 		require.ErrorIs(t, getError(c.admin.GetKeyName(newShortContext(t), key.ID)), api.ErrUnavailable)
-		require.ErrorIs(t, c.admin.RevokeKey(newShortContext(t), key.ID), api.ErrUnavailable)
+		requireWriteIsUnavailable(t, func(ctx context.Context) error { return c.admin.RevokeKey(ctx, key.ID) })
 	}
 	c.restartNodes(nodes...)()
 	waitUntil(t, c.isCurrent)
