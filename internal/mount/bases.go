@@ -373,11 +373,20 @@ func markRemoved(bases []base, remover process, removed stamp) []base {
 }
 
 // renamePrefix follows the rename of a directory. A program may follow its files, or keep their old paths, so it has bases at both.
+// As for one file, the rename counts for the other processes of its user: as a removal at source, and as a save at target.
 func (t *baseTable) renamePrefix(source, target string, p process) {
 	renamer := t.getHolder(p)
-	t.updateDirectories(target, func(_ pathKey, bases []base) []base {
+	// No version is known for a file that the user has not saved. Only a reader can still get a base for it.
+	t.updateDirectories(target, func(key pathKey, bases []base) []base {
+		moved := t.directories[source+key.directory[len(target):]][key.nameHash]
+		index := slices.IndexFunc(moved, func(b base) bool { return b.isSaver && b.removal == notRemoved && b.holder.userID == p.userID })
+		for i := range bases {
+			if b := &bases[i]; index >= 0 && b.removal >= removedSameVersion && b.holder.userID == p.userID {
+				*b = base{holder: b.holder, stamp: moved[index].stamp, isHint: b.isHint, hasRead: b.hasRead}
+			}
+		}
 		return slices.DeleteFunc(bases, func(b base) bool {
-			return b.removal != notRemoved && (b.holder == renamer || !b.holder.mayBeRunning())
+			return b.removal != notRemoved && (b.holder == renamer || !b.hasRead || !b.holder.mayBeRunning())
 		})
 	})
 	t.updateDirectories(source, func(key pathKey, bases []base) []base {
@@ -391,11 +400,26 @@ func (t *baseTable) renamePrefix(source, target string, p process) {
 			return existing
 		})
 		for i := range bases {
-			// The mount does not know the versions of the moved files.
+			// The mount does not know the versions of the moved files. recordMovedRead corrects this before one can be copied back.
 			if b := &bases[i]; b.holder.userID == p.userID && b.removal == notRemoved {
-				b.removal = removedLaterVersion
+				b.removal = removedSameVersion
 			}
 		}
 		return slices.DeleteFunc(bases, func(b base) bool { return !b.hasRead && (b.isHint || !b.holder.mayBeRunning()) })
+	})
+}
+
+// recordMovedRead precedes recordRead of a path that a directory's rename has taken from earlierPath.
+// A process that had not seen that version must stay outdated if it is copied back.
+func (t *baseTable) recordMovedRead(earlierPath, path string, seen stamp) {
+	moved := t.getBases(path)
+	t.updateBases(earlierPath, func(bases []base) []base {
+		for i := range bases {
+			b, copied := &bases[i], findBaseOf(moved, bases[i].holder)
+			if copied != nil && copied.stamp == b.stamp && b.stamp != seen && b.removal == removedSameVersion {
+				b.removal = removedLaterVersion
+			}
+		}
+		return bases
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// maxDirectoryRenames bounds volume.directoryRenames. A rename that is forgotten can only cause a conflict.
+// maxDirectoryRenames bounds volume.directoryRenames.
 const maxDirectoryRenames = 256
 
 // directoryRename is one that this mount has committed at version. Both paths end with a slash.
@@ -30,4 +30,14 @@ func (v *volume) findEarlierPath(path string, version uint64) string {
 		}
 	}
 	return path
+}
+
+// findPreviousPath undoes only the last rename that has moved path. The caller holds the mutex.
+func (v *volume) findPreviousPath(path string) (previous string, isMoved bool) {
+	for _, renamed := range slices.Backward(v.directoryRenames) {
+		if remainder, isMoved := strings.CutPrefix(path, renamed.target); isMoved {
+			return renamed.source + remainder, true
+		}
+	}
+	return "", false
 }

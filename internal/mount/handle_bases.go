@@ -55,7 +55,11 @@ func (h *fileHandle) recordReadAccess() {
 func (h *fileHandle) recordRead() {
 	n := h.node
 	h.base, h.isUnread, h.isSuperseded = n.entry.stamp, false, false
-	n.volume.bases.recordRead(n.getPath(), h.opener, &n.entry)
+	path := n.getPath()
+	if previous, isMoved := n.volume.findPreviousPath(path); isMoved {
+		n.volume.bases.recordMovedRead(previous, path, n.entry.stamp)
+	}
+	n.volume.bases.recordRead(path, h.opener, &n.entry)
 }
 
 // recordPageRead follows a read request through reader. Its pages serve all handles of the node, and the mount does not learn which.

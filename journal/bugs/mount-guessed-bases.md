@@ -35,6 +35,10 @@ The table had one entry for each path, with flags that described the whole mount
 The check of `mv` at first took the shell's own append to the target, and its own rename of the directory, for a colleague's save (`mount_own_change_refuses_rename_over_file`).
 A base now remembers where its user's appends began, and the mount undoes its last renames before it reads the earlier target. `TestConflicts/RenameAfterOwnChange` shows both.
 
+The bases that a directory's rename left at the old paths were at first never advanced, because the mount does not know the versions of the moved files.
+After `mv out out.old; cp -r out.old out`, a running program's saves became conflict copies (`mount_own_directory_rename_diverts_saves`).
+They now count as current, until a read of the moved file shows another version, which any copy needs first. `TestConflicts/OwnDirectoryRename` shows both cases.
+
 ## Options that were rejected
 
 | Option | Why not |

@@ -23,7 +23,7 @@ var baseTests = map[string]func(*testing.T, *fixture){
 	"ReadOfOwnOutput": testReadOfOwnOutput, "CopyOutAndBack": testCopyOutAndBack, "ReadInAnotherSession": testReadInAnotherSession,
 	"ReadOfEmptyFile": testReadOfEmptyFile, "ReadThroughSecondHandle": testReadThroughSecondHandle,
 	"ReadBesideAnotherProcess": testReadBesideAnotherProcess,
-	"CopyToBackup":             testCopyToBackup, "SharedCopyIsARead": testSharedCopyIsARead,
+	"CopyToBackup":             testCopyToBackup, "SharedCopyIsARead": testSharedCopyIsARead, "OwnDirectoryRename": testOwnDirectoryRename,
 	"ModeOfRenameTarget": testModeOfRenameTarget, "OverlappingRenames": testOverlappingRenames,
 }
 
@@ -102,6 +102,23 @@ func testBaseOutlivesName(_ *testing.T, f *fixture) {
 		f.PutFile(directory+"/cut.edl", []byte("theirs"))
 		f.requireRefusedSaves(directory + "/cut.edl")
 	}
+}
+
+func testOwnDirectoryRename(t *testing.T, f *fixture) {
+	for directory, script := range map[string]string{
+		"copied": "cp -r copied~ copied", "built": "mkdir built; echo new >built/cut.edl",
+		"swapped": "mkdir new; echo new >new/cut.edl; mv new swapped",
+	} {
+		f.loadFile(directory + "/cut.edl")
+		f.first.requireScript(fmt.Sprintf("mv %s %[1]s~; %s", directory, script))
+		require.NoError(t, saveInPlace(f.first.getPath(directory+"/cut.edl"), "ours"), directory)
+	}
+
+	// The copy has a version that the process has never seen.
+	f.loadFile("outdated/cut.edl")
+	f.PutFile("outdated/cut.edl", []byte("theirs"))
+	f.first.requireScript("mv outdated outdated~; cp -r outdated~ outdated")
+	f.requireRefusedSaves("outdated/cut.edl")
 }
 
 func testBaseOutlivesMount(t *testing.T, f *fixture) {
