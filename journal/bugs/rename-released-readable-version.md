@@ -15,8 +15,11 @@ If fewer than six members confirm the moved file, the horizon stops before them.
 | Stop the horizon below 8 holders, as for kept files | With three members down, each save by rename through a reused temporary name would stop all pruning. |
 | Refuse the rename of a lost file | It costs each rename a confirmation, and the loss can follow the rename. |
 
+An independent test of this fix, by a model, found two defects in it. A file that was renamed twice was lost from view if another took the intermediate name, and `prune_lost_file_timeout_is_serial_after_rename` showed one timeout for each lost file in turn.
+The collector now follows the next change of each target, and the lost files of one check share a timeout. Its `prune_renamed_lost_file_stops_all_pruning` is the cost below, and is [a known issue](../../docs/known-issues.md) until a format allows the first option.
+
 **What remains.** A moved file with 6 or 7 holders does not protect the versions at its former path once the rename has expired. Neither does one that is renamed within the second between the check and its prune, nor does it protect a version that only a deleted snapshot has kept.
 
-**Tests.** `TestRenameOfALostFileReleasesNoEarlierVersion`, `TestRenamedLostFileBlocksUntilTheTimeout`, `TestRenameOfAReadableFileDelaysNoPrune`, and the mutant `rename-counts-as-deletion`.
+**Tests.** `TestRenameOfALostFileReleasesNoEarlierVersion`, `TestRenamedLostFileBlocksUntilTheTimeout`, `TestRenamedLostFileIsFollowedThroughAReusedName`, `TestRenamedLostFilesShareOneTimeout`, `TestRenameOfAReadableFileDelaysNoPrune`, and the mutant `rename-counts-as-deletion`.
 
 **Cost.** While a renamed file with earlier versions is lost, no later version of its allocation is pruned, and the status names the path. A spread allocation, or one with fewer than 8 complete members, reads each batch record once more before its prune.

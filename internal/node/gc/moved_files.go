@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -29,31 +30,40 @@ func (c *Collector) limitToReadableMoves(allocation cluster.AllocationID, t *tra
 		check.addFile(path.Successor)
 	}
 	check.countHolders(func() {
+		waivedVersion := c.findWaivedVersion(t, moved, check.counts)
 		for index, path := range moved {
-			if counts := check.counts[index]; counts.confirmed >= cluster.DataCount || c.isMoveWaived(t, path, counts) {
+			counts := check.counts[index]
+			if counts.confirmed >= cluster.DataCount || (counts.possible < cluster.DataCount && path.Version <= waivedVersion) {
 				continue
 			}
 			if change.Version = path.Version - 1; !state.IsPrunedTo(change.Version) {
 				break
 			}
 			done(fmt.Errorf("the file that was renamed from %q has %d readable fragments, so version %d stays until it is readable, "+
-				"replaced or deleted", path.Path, check.counts[index].confirmed, change.Version))
+				"replaced or deleted", path.Path, counts.confirmed, change.Version))
 			return
 		}
 		done(nil)
 	})
 }
 
-// isMoveWaived reports whether the successor of path has been lost for Timeouts.LostFile.
-func (c *Collector) isMoveWaived(t *tracker, path history.MovedPath, counts holderCounts) bool {
+// findWaivedVersion returns the version up to which the lost successors among moved have waited for Timeouts.LostFile, or 0.
+// All that one check finds share a timeout.
+func (c *Collector) findWaivedVersion(t *tracker, moved []history.MovedPath, counts []holderCounts) uint64 {
+	var firstVersion, lastVersion uint64
+	for index, path := range moved {
+		if counts[index].possible < cluster.DataCount {
+			firstVersion, lastVersion = cmp.Or(firstVersion, path.Version), path.Version
+		}
+	}
 	now := c.getUptime()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if counts.possible >= cluster.DataCount {
-		return false
+	if t.lostMove.version < firstVersion {
+		t.lostMove = observation{lastVersion, now}
 	}
-	if t.lostMove.version < path.Version {
-		t.lostMove = observation{path.Version, now}
+	if c.Timeouts.LostFile == 0 || now-t.lostMove.uptime < c.Timeouts.LostFile {
+		return 0
 	}
-	return c.Timeouts.LostFile != 0 && now-t.lostMove.uptime >= c.Timeouts.LostFile
+	return t.lostMove.version
 }

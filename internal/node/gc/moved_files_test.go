@@ -54,3 +54,32 @@ func TestRenameOfAReadableFileDelaysNoPrune(t *testing.T) {
 	f.Clock.Advance(time.Minute)
 	require.GreaterOrEqual(t, f.getState().Horizon, version)
 }
+
+func TestRenamedLostFileIsFollowedThroughAReusedName(t *testing.T) {
+	f := newFixture(t, time.Second)
+	version := f.renameLostFile(0)
+	f.client.Put("final/scene", "unrelated")
+	f.Clock.Advance(5 * time.Minute)
+	f.requireEarlierContent("shots/scene", version, "old")
+}
+
+func TestRenamedLostFilesShareOneTimeout(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.Collection.Timeouts.LostFile = time.Hour
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.Clock.Advance(time.Minute)
+	for _, path := range []string{"shots/a", "shots/b", "shots/c"} {
+		f.overwriteFile(path, 2)
+		f.loseFile(path)
+	}
+	f.applyChange(history.Change{Kind: history.ChangeRenamePrefix, Source: "shots/", Path: "final/"})
+	f.requireFragmentCount(62*time.Minute, 3)
+}
+
+func TestKnownBugRenamedLostFileStopsThePruningOfOtherFiles(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.renameLostFile(0)
+	f.overwriteFile("other", 3)
+	f.requireFragmentCount(5*time.Minute, 5)
+	t.Skip("known bug: the horizon stays before the earlier versions of a renamed lost file, so no later version is pruned")
+}

@@ -27,6 +27,10 @@ func newSuccessorFinder(reader kv.Reader, allocation cluster.AllocationID) *succ
 // findSuccessor returns nil if the last file of path is deleted.
 func (f *successorFinder) findSuccessor(path string) *File {
 	for movedVersion := uint64(0); ; {
+		if target, version := f.findNextRename(path, movedVersion); version != 0 {
+			path, movedVersion = target, version
+			continue
+		}
 		if file := decodeFile(f.reader.Get(f.keys.makeFileKey(path))); file != nil {
 			return file
 		}
@@ -36,6 +40,22 @@ func (f *successorFinder) findSuccessor(path string) *File {
 		}
 		path, movedVersion = f.applyRenames(path, version), version
 	}
+}
+
+// findNextRename follows the file that movedVersion has renamed to path, which another file may have taken since.
+// version is 0 if movedVersion is, or unless the next change of path was a rename.
+func (f *successorFinder) findNextRename(path string, movedVersion uint64) (target string, version uint64) {
+	if movedVersion == 0 {
+		return "", 0
+	}
+	for key := range kv.ScanRange(f.reader, f.keys.makeOldFileKey(path, movedVersion+1), f.keys.makeOldFileKey(path, latestVersion)) {
+		version = parseSupersedingVersion(key)
+		break
+	}
+	if target = f.applyRenames(path, version); target == path {
+		return "", 0
+	}
+	return target, version
 }
 
 // countOldFiles also returns the version that superseded the last of them.
