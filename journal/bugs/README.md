@@ -198,6 +198,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Slots moved to full nodes, and to a node whose files were deleted](slots-moved-to-unfit-nodes.md)
 - [A forced deletion outlasted its quorum by over 5 s](slow-forced-deletion.md)
 - [Slow rounds lost their ballots, and writes failed beside a quorum](slow-rounds-lose-ballots.md)
+- [The expiry of a snapshot ended reads while four nodes were down](snapshot-expiry-ends-reads.md)
 - [The loss of a snapshot's file left the status healthy](snapshot-lost-file-expiring.md)
 - [An early rotation of the log could lose its headroom](sparse-rotation-loses-headroom.md)
 - [A recovery did not end if stale nodes had registered first](stale-nodes-block-recovery.md)

@@ -45,7 +45,8 @@ func (c *Collector) runMaintenance(allocation cluster.AllocationID, done func(er
 		finishRun(remaining, nil)
 		return
 	}
-	coordinator.NewCoordinator(c.env, allocation, coordinator.Options{}).ReadGroupTime(func(now int64, err error) {
+	// Without a write quorum, the change would stay undecided, and keep the other members from answering reads of the state.
+	coordinator.NewCoordinator(c.env, allocation, coordinator.Options{}).ReadTimeOfWriteQuorum(func(now int64, err error) {
 		if remaining := time.Duration(state.Snapshots.MaintenanceTime - now); err != nil || remaining > 0 {
 			finishRun(remaining, err)
 			return

@@ -12,11 +12,13 @@ import (
 // timeRead samples the members' clocks. Only the tasks of events use it.
 type timeRead struct {
 	*Coordinator
-	startedAt time.Duration
-	events    taskqueue.Serial
-	clock     groupClock
-	pending   cluster.SlotSet
-	errors    SlotErrors
+	// requiredCount members must answer.
+	requiredCount int
+	startedAt     time.Duration
+	events        taskqueue.Serial
+	clock         groupClock
+	pending       cluster.SlotSet
+	errors        SlotErrors
 	// done is nil once the read has ended.
 	done func(int64, error)
 }
@@ -24,7 +26,16 @@ type timeRead struct {
 // ReadGroupTime calls done once, with the latest wall time that the members' clocks may have shown at the call.
 // A batch with a later time was created after the call, whatever the wall clock of this process says.
 func (c *Coordinator) ReadGroupTime(done func(unixNanoseconds int64, err error)) {
-	r := &timeRead{Coordinator: c, startedAt: c.env.Clock.GetElapsed(), done: done}
+	c.readTime(cluster.DataCount, done)
+}
+
+// ReadTimeOfWriteQuorum is ReadGroupTime, but fails unless a write quorum answers.
+func (c *Coordinator) ReadTimeOfWriteQuorum(done func(unixNanoseconds int64, err error)) {
+	c.readTime(cluster.WriteQuorum, done)
+}
+
+func (c *Coordinator) readTime(requiredCount int, done func(int64, error)) {
+	r := &timeRead{Coordinator: c, requiredCount: requiredCount, startedAt: c.env.Clock.GetElapsed(), done: done}
 	r.events.Run(r.askMembers)
 }
 
@@ -32,12 +43,12 @@ func (r *timeRead) askMembers() {
 	group := r.env.Directory.GetGroup(r.allocation.Group)
 	switch {
 	case r.done == nil:
-	case r.clock.sampled.Count() >= cluster.DataCount:
+	case r.clock.sampled.Count() >= r.requiredCount:
 		r.endWithSamples()
 	case group == nil:
 		r.endRead(0, makeStaleMapError(r.allocation))
 	case r.env.Clock.GetElapsed()-max(r.startedAt, r.findProgress(group)) >= stallTimeout:
-		r.endRead(0, r.errors.MakeQuorumError(group, "a read", cluster.DataCount, r.clock.sampled))
+		r.endRead(0, r.errors.MakeQuorumError(group, "a read", r.requiredCount, r.clock.sampled))
 	default:
 		for slot := range (cluster.AllSlots &^ (r.pending | r.clock.sampled)).All() {
 			r.askMember(slot, group.Members[slot].Node)
@@ -47,7 +58,7 @@ func (r *timeRead) askMembers() {
 }
 
 func (r *timeRead) findProgress(group *cluster.Group) time.Duration {
-	return findTransferProgress(r.env.Transport, group, cluster.DataCount, r.clock.sampled, r.startedAt)
+	return findTransferProgress(r.env.Transport, group, r.requiredCount, r.clock.sampled, r.startedAt)
 }
 
 func (r *timeRead) askMember(slot cluster.Slot, node cluster.NodeID) {

@@ -1,0 +1,9 @@
+# The expiry of a snapshot ended reads while four nodes were down
+
+Found by an independent test, by a model: `snapshot_expiry_ends_reads_with_four_nodes_down`. Nobody wrote, but after a snapshot's expiry, `get -r` and `stat` of the allocation failed until a seventh node returned.
+
+**Cause.** The collector submitted its change once six members had told it the time. A home that still held its ballot sent the batch to those six, where it stayed undecided.
+
+**Fix.** The collector needs the time from seven members. **Test:** `TestSnapshotMaintenanceIsNotSubmittedWithoutAWriteQuorum`.
+
+**Not fixed.** Nodes that fail between that read and the commit still leave an undecided batch, as for any write. The expiry of a multipart upload makes no such check.
