@@ -133,6 +133,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
 | [independent-test-placement](independent-test-placement.md) | An attempt to make a recovery of the controllers lose data | Current |
 | [independent-test-snapshots](independent-test-snapshots.md) | An attempt to break snapshots and watches | Current |
+| [independent-test-mount-fixes](independent-test-mount-fixes.md) | An attempt to break the fixes of the mount's names, locks, bases and appends | Record |
 | [independent-test-call-start](independent-test-call-start.md) | An attempt to break the fixes of S3 calls and working copies | Record |
 | [independent-test-format-3-operator](independent-test-format-3-operator.md) | An attempt to break that release's upgrades, drains and two devices | Record |
 | [independent-test-format-3-clients](independent-test-format-3-clients.md) | An attempt to break that release's S3 gateway, CLI and Go client | Record |
@@ -148,3 +149,4 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [throughput](throughput.md) | Throughput on one machine | Record |
 | [tail-latency](tail-latency.md) | Tail latency on many machines | Record |
 | [cost-of-format-3](cost-of-format-3.md) | What format 3 and the rules against losses cost | Record |
+| [cost-of-format-3-fixes](cost-of-format-3-fixes.md) | What the fixes to the format 3 release cost | Record |

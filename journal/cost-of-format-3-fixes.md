@@ -1,0 +1,22 @@
+# What the fixes to the format 3 release cost
+
+Status: record
+
+The release (ddfcc8e) and 81f125a0 ran alternately on a 32-core VM that ran nothing else, with fsync and internal TLS on. None of the runs had an error or a wrong answer.
+The second commit has the certificate for each write that fewer than ten members accept, and the shared deadline. The changes were not measured separately.
+
+```sh
+DURATION=5 WARM_UP=1 scripts/bench-ostraka.sh studio put-4k
+DURATION=5 WARM_UP=1 KILLED_COUNT=1 scripts/bench-ostraka.sh studio put-4k
+```
+
+| Workload | ddfcc8e | 81f125a0 | Ratio of medians |
+|---|---|---|---|
+| Studio mix, op/s | 19,930; 23,222; 28,351 | 21,708; 25,358; 27,167 | 1.09 |
+| The same with one node down | 18,846; 27,168; 29,580 | 21,552; 24,566; 24,696 | 0.90 |
+| PUT 4 KiB, op/s | 10,232; 11,572; 14,417 | 8,782; 11,585; 12,725 | 1.00 |
+| The same with one node down | 12,320; 12,278; 14,091 | 9,218; 11,370; 11,815 | 0.92 |
+| Its CPU for each operation, µs | 1,143; 1,184; 1,109 | 1,413; 1,325; 1,337 | 1.17 |
+
+The host withheld up to 18% of the CPU time in the first runs, and up to 4% in the third. So the healthy figures show no difference beyond the noise.
+With a node down, each small save takes a second round, and its throughput and CPU time are outside the release's range. The mount was not measured here.
