@@ -109,6 +109,10 @@ func (f *fileSystem) refreshDirectory(ctx context.Context, n *node) error {
 	case found.version < n.entry.version:
 	case n.isSameDirectory(&found):
 		n.updateEntry(&found)
+		// A directory that has returned to its name needs its node again, or a rename on this mount would not move its open files.
+		if n.parent.children[n.name] == nil && n.lookupCount > 0 && !n.isUnlinked && found.version >= n.parent.removalVersion {
+			n.attachTo(n.parent, n.name)
+		}
 	case !found.isPresent():
 		n.entry.version, n.entry.isRemoved = found.version, true
 	default:

@@ -26,6 +26,7 @@ While the name may be cached, an absent name is now `ENOENT`, and the creation g
 
 The first version also let a rename resolve its source anew, while the kernel moved the cached node of an earlier directory to the new name. Its files were then absent for 1 s.
 A seeded model test found that in 1 of 48 seeds. Such a rename now gets `ESTALE`, and is repeated (`TestFiles/RenameOfCachedDirectory`).
+Another seed showed that a directory which had been renamed and renamed back kept a detached node, whose open files a later rename did not move. The node now regains its name (`TestFiles/ReturnedDirectory`).
 
 **Left.** A directory without a marker that is renamed and then filled again by S3 looks unchanged. Nothing stored at that path differs, and the kernel does not say which directories are in use.
 

@@ -22,6 +22,7 @@ var directoryTests = map[string]func(*testing.T, *fixture){
 	"RewrittenMarker": testRewrittenMarker, "RestoredDirectory": testRestoredDirectory, "SaveBelowLink": testSaveBelowLink,
 	"DirectoryInodes": testDirectoryInodes, "DirectoryTimes": testDirectoryTimes, "SeekAfterDeletions": testSeekAfterDeletions,
 	"LongestPaths": testLongestPaths, "RenameOfCachedDirectory": testRenameOfCachedDirectory,
+	"ReturnedDirectory": testReturnedDirectory,
 }
 
 // openDirectory returns a descriptor, which refers to the directory as a working directory does.
@@ -94,6 +95,21 @@ func testRenameOfCachedDirectory(t *testing.T, f *fixture) {
 	require.NoError(t, unix.Rename(f.second.getPath("next"), f.second.getPath("a")))
 	require.NoError(t, unix.Rename(f.first.getPath("a"), f.first.getPath("b")))
 	f.first.requireFile("b/file", "final\n")
+}
+
+// testReturnedDirectory opens a file through a node that had lost its name.
+func testReturnedDirectory(t *testing.T, f *fixture) {
+	f.first.requireScript("mkdir a")
+	f.PutFile("a/file", []byte("old"))
+	f.first.listNames(".")
+	require.NoError(t, unix.Rename(f.second.getPath("a"), f.second.getPath("away")))
+	f.first.statFile("away")
+	require.NoError(t, unix.Rename(f.second.getPath("away"), f.second.getPath("a")))
+	file := f.first.openFile("a/file", os.O_WRONLY)
+	require.NoError(t, unix.Rename(f.first.getPath("a"), f.first.getPath("b")))
+	writeText(t, file, "new")
+	require.NoError(t, file.Close())
+	f.RequireFile("b/file", []byte("new"))
 }
 
 func testRewrittenMarker(t *testing.T, f *fixture) {
