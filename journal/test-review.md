@@ -172,8 +172,11 @@ A model that wrote none of these changes read their diffs, and ran the mutants t
 ## Episodes and tests that CI omitted
 
 `TestPromisesHoldOnTwoDevices` now runs `rotation`, `frontends`, `controllers`, `split` and `wipe` with `--bulk-dirs`, in about 35 s beside other clusters. `mount-lease` takes 35 s by itself, and `overload` would starve those clusters, so both stay out.
-Of six runs of all seven episodes with `--bulk-dirs`, four passed. The others found [an undecided prune](bugs/prune-blocks-listings.md) and [a false error of `close`](bugs/mount-close-reports-other-conflict.md).
+Of eight runs of all seven episodes with `--bulk-dirs`, five passed, and so did three after the fixes. The others found [an undecided prune](bugs/prune-blocks-listings.md) and [a false error of `close`](bugs/mount-close-reports-other-conflict.md).
 
 The two tests of conflicts that need `OSTRAKA_LONG_TESTS` passed once. One takes 200 s, and the other depends on a timeout of 30 ms, so CI still omits them.
 
 The simulator reached the mutant `spread-publishes-in-sealed-range` so rarely that it survived after a change of the schedules. A test of the history now detects it.
+
+`TestOversizedMessagesFailOnlyTheirCall` failed once with the race detector, at a load average of 400. The server encodes a reply under its connection's mutex, here 64 MiB, and the client replaces a connection after 1.5 s of silence.
+An encoder that sleeps for 3 s gives the same error. The test concerns the limit on sizes, so it now has a long call timeout, and the same assertions.

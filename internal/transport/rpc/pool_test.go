@@ -126,7 +126,8 @@ func TestUndecodableReplyFailsOnlyItsCall(t *testing.T) {
 func TestOversizedMessagesFailOnlyTheirCall(t *testing.T) {
 	oversized := &testMessage{data: make([]byte, MaxPayloadSize)}
 	handler, responders := newDeferringHandler()
-	f := startFixture(t, handler)
+	// The server answers no ping while it encodes the reply. With the race detector, that can outlast the default limit on silence.
+	f := startConfiguredFixture(t, handler, ServerConfig{}, PoolConfig[string]{CallTimeout: trialDivisor * testTimeout})
 	err := f.callServer(oversized.data)
 	require.ErrorIs(t, err, ErrTooLarge)
 	require.ErrorIs(t, err, wire.ErrNotSent)
