@@ -15,6 +15,7 @@ So after a power cut of four machines, an allocation that nobody wrote to could 
 
 A batch that the loss itself interrupts remains undecidable. Answering below it could report a lower version than an earlier listing did.
 So the injector now checks for a tentative batch after its kills. It then restarts the nodes, waits until all agree, and kills the same four again, at most three times. The final reads are unchanged.
+That is weaker than before in one respect: an inspection does not show when a batch began, so the check also excuses one from the 0.5 s after the kills, here and in `wipe-four`. A later one still fails the run.
 
 **Test.** `TestPruneWithoutAQuorumLeavesListingsReadable`.
 
