@@ -133,6 +133,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
 | [independent-test-placement](independent-test-placement.md) | An attempt to make a recovery of the controllers lose data | Current |
 | [independent-test-snapshots](independent-test-snapshots.md) | An attempt to break snapshots and watches | Current |
+| [independent-test-cluster-fixes](independent-test-cluster-fixes.md) | An attempt to break the fixes of the write rule, pruning and deadlines, and the upgrade | Record |
 | [independent-test-mount-fixes](independent-test-mount-fixes.md) | An attempt to break the fixes of the mount's names, locks, bases and appends | Record |
 | [independent-test-call-start](independent-test-call-start.md) | An attempt to break the fixes of S3 calls and working copies | Record |
 | [independent-test-format-3-operator](independent-test-format-3-operator.md) | An attempt to break that release's upgrades, drains and two devices | Record |
