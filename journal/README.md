@@ -104,6 +104,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [s3-calls](s3-calls.md) | One S3 call is one write, from its arrival in the kernel | Current |
 | [mount](mount.md) | The mount, with its conflicts, range writes and locks | Current |
 | [mount-exact-names](mount-exact-names.md) | What an exact `stat` would cost on a mount | Current |
+| [mount-model-test](mount-model-test.md) | Random calls on two mounts against a model of the manual | Current |
 
 ## Tests and reviews
 

@@ -3,7 +3,7 @@
 Each entry has who found the bug, its cause, its fix, its test and its cost. The scripts that they name belong to the independent tests; only those of
 [open bugs](../../README.md#known-issues) are in this repository.
 
-The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [controllers](leads-controllers.md), [engine](leads-engine.md), [gateway](leads-gateway.md), [node](leads-node.md).
+The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [controllers](leads-controllers.md), [engine](leads-engine.md), [gateway](leads-gateway.md), [node](leads-node.md), and [after the latest fixes](leads-after-fixes.md).
 
 - [A resumed gateway applied writes that their clients had abandoned](abandoned-s3-write.md)
 - [An absent key stopped the node, and a different one stayed](absent-and-different-keys.md)

@@ -1,0 +1,16 @@
+# Open cases without a test
+
+The authors and testers of the fixes to the format 3 release, all models, reported these. None has a script or an expected-failure test yet. Each independent test's entry has further leads.
+
+| Area | Case |
+|---|---|
+| Mount | Samba publishes a disconnected client's partial save. A new empty file is published only after its `close` has returned |
+| Mount | An `RWF_DSYNC` append above 1 MiB is saved in parts. A read in progress sees two versions if a local append follows a remote overwrite |
+| Mount | A full cache disk refuses each lock and, with a restart, loses bases. An editor's unrelated second read of a file advances its base |
+| Mount | A second user who overwrites a file without `O_TRUNC`, as through Samba, now gets `ESTALE` at the write and no conflict copy, instead of a conflict at the close |
+| Mount | The invalidation after a direct write on Linux 6.6 to 6.18 is untested, and `hidepid` has only a unit test |
+| Controllers | With over three nodes down, a revocation applies but reports an unknown outcome, in a cluster of any size. That is the normal state of 600 nodes |
+| Nodes | Stored bytes that a straggler has already miscounted stay wrong. The expiry of a multipart upload begins without checking for a quorum |
+| Upgrade | A new process can send an undated write to a home of the release, which can miss a conflict |
+| S3 | A deletion in the first second of an interrupted attempt gives its repetition at another gateway no conflict |
+| Working copies | `get -r --delete` leaves a directory that had no marker, and the next `put -r` stores it |
