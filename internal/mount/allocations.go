@@ -16,6 +16,9 @@ import (
 // lookUpAllocation is Lookup in the directory of all allocations.
 func (f *fileSystem) lookUpAllocation(ctx context.Context, root *node, name string, out *fuse.EntryOut) error {
 	v, err := f.openVolume(ctx, name)
+	if errors.Is(err, engine.ErrPermission) && f.isKeyRevoked(ctx) {
+		return err
+	}
 	if errors.Is(err, engine.ErrNotFound) || errors.Is(err, engine.ErrInvalid) || errors.Is(err, engine.ErrPermission) {
 		return syscall.ENOENT
 	}
@@ -25,6 +28,14 @@ func (f *fileSystem) lookUpAllocation(ctx context.Context, root *node, name stri
 	f.fillVolumeEntry(v, root, name, out)
 	out.SetEntryTimeout(cacheTimeout)
 	return nil
+}
+
+// isKeyRevoked tells a revoked key, whose allocations are not absent, from one that lacks a grant.
+func (f *fileSystem) isKeyRevoked(ctx context.Context) bool {
+	for _, err := range f.engine.GetControl().ScanAllocations(ctx, api.AllocationQuery{}) {
+		return errors.Is(err, api.ErrPermission)
+	}
+	return false
 }
 
 // fillVolumeEntry gives the kernel the root of v. It keeps the present child of parent if that shows the same files.

@@ -281,3 +281,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [After a restore of an inner working copy, `put -r --delete` deleted a newer file](inner-restore-deleted-newer-file.md)
 - [A proxy's copy of a repetition got a false conflict](copied-repetition-false-conflict.md)
 - [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)
+- [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)

@@ -205,6 +205,8 @@ func TestKeys(t *testing.T) {
 		_, err := os.Stat(all.getPath(f.GetName() + "/absent"))
 		return os.IsPermission(err)
 	})
+	_, err = os.Stat(all.getPath("hidden"))
+	require.ErrorIs(t, err, syscall.EACCES, "a name that the kernel has not cached")
 	require.ErrorIs(t, file.Close(), syscall.EACCES)
 	require.Equal(t, []string{"new"}, all.readUnsavedFiles())
 	f.RequireFile("file", []byte("old"))
