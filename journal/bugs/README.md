@@ -282,3 +282,42 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A proxy's copy of a repetition got a false conflict](copied-repetition-false-conflict.md)
 - [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
+- Open: [`key revoke NAME` is repeated after an unknown outcome: it answers "not found", and does not wait for the nodes](open-access-repeated-revocation-is-not-found.md)
+- Open: [`watch --since` names a version from before the key's grant: it waits for the next change before it exits with 6](open-access-watch-from-before-grant-waits.md)
+- Open: [`put -r` is killed, someone deletes files that it had just stored, and it is repeated: those files return](open-client-repeated-put-restores-deleted-file.md)
+- Open: [A mount restarts while a process holds a lock: its writes get `EIO`, although nobody took the lock](open-mount-clean-restart-fences-holder-of-free-lock.md)
+- Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
+- Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
+- Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
+- Open: [A lock holder has descriptors from before and after another mount's save: one misses the other's writes until `fsync` or a lock call](open-mount-locked-write-is-hidden-from-earlier-descriptor.md)
+- Open: [Processes on two mounts append with `writev` of over 256 buffers: records are torn](open-mount-long-writev-append-is-split.md)
+- Open: [Another mount has just replaced a parent directory: `mkdir` gets `ESTALE` for a second](open-mount-mkdir-below-replaced-directory-is-stale.md)
+- Open: [A mount cannot see its users' PID namespace, and another of your programs reads a colleague's save: your outdated editor replaces that save without a conflict](open-mount-other-pid-namespace-shares-base.md)
+- Open: [A process opens a file that has another user's unsaved writes, as through `/dev/stdout`: it gets `ESTALE`](open-mount-other-user-cannot-open-redirected-output.md)
+- Open: [A small file gets an append or a range write: its ETag is no MD5](open-mount-small-file-etag-is-no-md5.md)
+- Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)
+- Open: [You work in a directory that S3 has created. It is renamed elsewhere, and S3 fills its path again: your `rm` deletes the new files](open-mount-unmarked-working-directory-follows-name.md)
+- Open: [Three members have about 1 MB free, and others are down: deletions end with an unknown outcome](open-node-full-members-stall-deletions.md)
+- Open: [A drained node's data does not fit on the others: they fill, and saves fail](open-operator-drain-fills-nodes-and-fails-saves.md)
+- Open: [A power cut interrupts a save on one node, which is then replaced: it keeps its data, and the status stays `degraded`](open-operator-power-cut-blocks-release-of-replaced-node.md)
+- Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
+- Open: [`put` of a large file is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
+- Open: [`ffmpeg -update 1` sends frames milliseconds apart through an HTTP proxy: the proxy reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
+- Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
+- Open: [Only versions without a changed file are pruned: `watch --since` exits with 6](open-snapshot-watch-cannot-resume-after-idle-versions.md)
+- Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
+- Open: [`put -r --atomic` stores tens of thousands of files in a spread allocation: it is refused below the limit](open-spread-atomic-upload-is-refused-below-limit.md)
+- Open: [A spread allocation is deleted while one member is down: its space can stay for up to 2 hours](open-spread-deletion-keeps-space-while-one-node-is-down.md)
+- Open: [A spread multipart upload expires during a part: it is aborted](open-spread-expiry-aborts-upload-with-running-part.md)
+- Open: [A spread allocation's own group is full: large files are refused too](open-spread-full-group-refuses-large-files.md)
+- Open: [Three members of a data group are full: pruning stops](open-spread-full-members-block-pruning.md)
+- Open: [The files of a lost data group are deleted: the status stays `degraded`](open-spread-lost-data-group-stays-degraded.md)
+- Open: [Over about 6 commands a second write to a spread allocation: its replaced content is never freed](open-spread-many-writers-stop-release.md)
+- Open: [A spread file shares only the intact stripes of a damaged one: the status names it as lost](open-spread-readable-copy-is-named-as-lost.md)
+- Open: [`--upload-timeout` is below 30 s: saves to a spread allocation fail](open-spread-short-upload-timeout-refuses-small-saves.md)
+- Open: [A large file exceeds the total quota: it is refused only after its upload](open-spread-total-quota-checked-after-upload.md)
+- Open: [Hundreds of files are closed at once on a mount: its memory exceeds its limits](open-stress-concurrent-saves-exceed-mount-memory.md)
+- Open: [Over 64 MiB of small random writes precede one save: it downloads the file many times](open-stress-random-writes-make-close-download-file-many-times.md)
+- Open: [A file with thousands of extents gets many small saves: their metadata fills the disks, outside the total quota](open-stress-range-saves-fill-disks-beyond-total-quota.md)
+- Open: [A million files are newer than a snapshot: concurrent listings of it fail](open-stress-snapshot-listing-scans-newer-files.md)
+- Open: [Dozens of watchers read one version of many files: saves fail for seconds](open-stress-watchers-stall-saves-after-large-version.md)

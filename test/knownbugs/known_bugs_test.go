@@ -44,7 +44,7 @@ func listScripts(t *testing.T) []string {
 // requireLinkedOnce compares declared with the first group of each match of linkPattern in the pages that list bugs and assumptions.
 func requireLinkedOnce(t *testing.T, declared []string, linkPattern *regexp.Regexp) {
 	linkCounts := map[string]int{}
-	for _, page := range []string{"README.md", "docs/known-issues.md", "docs/guarantees.md"} {
+	for _, page := range []string{"README.md", "docs/guarantees.md"} {
 		text, err := os.ReadFile(filepath.Join(repositoryRoot, page))
 		require.NoError(t, err)
 		for _, match := range linkPattern.FindAllStringSubmatch(string(text), -1) {
@@ -56,7 +56,7 @@ func requireLinkedOnce(t *testing.T, declared []string, linkPattern *regexp.Rege
 	}
 	for _, name := range declared {
 		if linkCounts[name] != 1 {
-			t.Errorf("%s has %d links in README.md, docs/known-issues.md and docs/guarantees.md, expected 1", name, linkCounts[name])
+			t.Errorf("%s has %d links in README.md and docs/guarantees.md, expected 1", name, linkCounts[name])
 		}
 	}
 }
