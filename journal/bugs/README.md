@@ -306,7 +306,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [Only versions without a changed file are pruned: `watch --since` exits with 6](open-snapshot-watch-cannot-resume-after-idle-versions.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
-- Open: [`put -r --atomic` stores tens of thousands of files in a spread allocation: it is refused below the limit](open-spread-atomic-upload-is-refused-below-limit.md)
 - Open: [A spread allocation is deleted while one member is down: its space can stay for up to 2 hours](open-spread-deletion-keeps-space-while-one-node-is-down.md)
 - Open: [A spread multipart upload expires during a part: it is aborted](open-spread-expiry-aborts-upload-with-running-part.md)
 - Open: [A spread allocation's own group is full: large files are refused too](open-spread-full-group-refuses-large-files.md)

@@ -9,3 +9,5 @@ Status: current
 **Fix.** A complete body of up to 256 KiB stays in its allocation's own group.
 
 **Test.** `TestLifeCycleOfASpreadAllocation`. **Cost.** The own group stores those files, as documented.
+
+`spread_atomic_upload_is_refused_below_limit` had the same cause, and passes too.
