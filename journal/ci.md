@@ -145,3 +145,10 @@ Two samples of `/proc/PID/task/*/schedstat`, with all three kinds of cluster run
 | The fault test, each in its own session | 2.2 s; 2.1 s |
 
 The injector now starts each process in its own session. No limit, workload or seed changed.
+
+## Time for more tests
+
+A run took 1,289 s on 32 idle cores. With `-race`, the package `test` took 419 s, and the other clusters ended after about 245 s. The unit tests preceded both, for about 115 s.
+They now follow the other clusters, beside `test`, so no more clusters run at once than before. The expected failures took 230 s, nine at a time, and mostly wait. They cannot fail CI, and now run 17 at a time.
+
+`overload` passed three runs of 12 to 15 s, and `mount-lease` three of 39 to 41 s, at load averages of 55 to 96. CI now runs both without `-race`, and so every episode.

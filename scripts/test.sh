@@ -22,7 +22,7 @@ instrumented_fault_cluster_count=0
 
 # These scripts exhaust resources, so nothing runs beside them. The output says whether each bug still shows.
 test_known_bugs() { # GO_TEST_ARGUMENT...
-	OSTRAKA_KNOWN_BUGS=${OSTRAKA_KNOWN_BUGS:-report} "${go_test[@]}" -v -timeout=0 "-parallel=$((core_count / 4 + 1))" "$@" ./test/knownbugs |
+	OSTRAKA_KNOWN_BUGS=${OSTRAKA_KNOWN_BUGS:-report} "${go_test[@]}" -v -timeout=0 "-parallel=$((core_count / 2 + 1))" "$@" ./test/knownbugs |
 		grep -Ev '^=== (RUN|PAUSE|CONT)'
 }
 
@@ -34,9 +34,9 @@ if [[ $test_set == background ]]; then exec "${go_test[@]}" "$@" "${background_p
 if [[ " $* " == *" -race "* ]]; then
 	test_set=foreground
 	# The first four packages' tests use one goroutine. Other tests put the same kinds of load on instrumented
-	# servers as the external clients, the 30-node benchmark and the fault test's operator procedures and second devices do.
+	# servers as the external clients, the 30-node benchmark and the fault test's operator procedures, second devices, bursts and leases do.
 	excluded_pattern+='|/(internal/(node/(gc|repair)|replication/history|controlplane/placement)|test/(browser|s3clients))$'
-	go_test+=('-skip=^(TestBenchFindsNoWrongAnswerOn30Nodes|TestPromisesHold(DuringOperatorProcedures|OnTwoDevices))$')
+	go_test+=('-skip=^(TestBenchFindsNoWrongAnswerOn30Nodes|TestPromisesHold(DuringOperatorProcedures|OnTwoDevices|UnderOverload)|TestMountsKeepSavesAfterLeasesExpire)$')
 	# The fault test requires answers within the product's own timeouts, which starved processes miss. So it runs after the other clusters.
 	excluded_pattern+='|/test/faults$'
 	instrumented_fault_cluster_count=$(((core_count + 8) / 16))
@@ -45,11 +45,8 @@ fi
 unit_packages=() cluster_packages=()
 packages=$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}} {{.TestImports}} {{.XTestImports}}{{end}}' ./...)
 while read -r package imports; do
-	if [[ $package =~ $excluded_pattern ]]; then
+	if [[ $package =~ $excluded_pattern || $package == */ostraka/test ]]; then
 		continue
-	elif [[ $package == */ostraka/test ]]; then
-		# It takes the longest, so it starts first.
-		cluster_packages=("$package" "${cluster_packages[@]}")
 	elif [[ $imports == */clustertest* ]]; then
 		cluster_packages+=("$package")
 	else
@@ -57,11 +54,25 @@ while read -r package imports; do
 	fi
 done <<<"$packages"
 
-status=0
-"${go_test[@]}" "$@" "${unit_packages[@]}" || status=$?
-[[ $test_set == foreground ]] || start_background_job "${go_test[@]}" "$@" "${background_packages[@]}"
 # A cluster has 14 or more processes, with real timeouts. The defaults of `go test` would start core_count² clusters at once.
-"${go_test[@]}" "-p=$((core_count / 16 + 1))" "-parallel=$((core_count / 8 + 2))" "$@" "${cluster_packages[@]}" || status=$?
+cluster_test=("${go_test[@]}" "-parallel=$((core_count / 8 + 2))")
+
+test_other_packages() { # GO_TEST_ARGUMENT...
+	local package_status=0
+	"${cluster_test[@]}" "-p=$((core_count < 16 ? 1 : core_count / 16))" "$@" "${cluster_packages[@]}" || package_status=$?
+	"${go_test[@]}" "-p=$((core_count / 8 + 2))" "$@" "${unit_packages[@]}" && return "$package_status"
+}
+
+status=0
+[[ $test_set == foreground ]] || start_background_job "${go_test[@]}" "$@" "${background_packages[@]}"
+if ((core_count < 16)); then
+	test_other_packages "$@" || status=$?
+	"${cluster_test[@]}" "$@" ./test || status=$?
+else
+	# The package test takes as long as all others together. The pipeline runs both at once, and lets an interrupt reach both.
+	# shellcheck disable=SC2260 # The pipe carries no data.
+	{ "${cluster_test[@]}" "$@" ./test >&3 | test_other_packages "$@"; } 3>&1 || status=$?
+fi
 if ((instrumented_fault_cluster_count > 0)); then
 	"${go_test[@]}" "-parallel=$instrumented_fault_cluster_count" "$@" ./test/faults || status=$?
 fi

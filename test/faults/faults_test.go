@@ -74,12 +74,25 @@ func TestPromisesHoldOnTwoDevices(t *testing.T) {
 	runEpisodes(t, "rotation,frontends,controllers,split,wipe", "--bulk-dirs", "--operations=12000")
 }
 
-func TestMountsKeepSavesUnderFaults(t *testing.T) {
+// The bursts would delay the other clusters, so this test runs alone.
+func TestPromisesHoldUnderOverload(t *testing.T) { runEpisodes(t, "overload") }
+
+func requireMountSupport(t *testing.T) {
 	if err := injector.CheckMountSupport(); err != nil && os.Getenv("OSTRAKA_REQUIRE_FUSE") == "" {
 		t.Skipf("a prerequisite of the mounts is missing: %v", err)
 	}
+}
+
+func TestMountsKeepSavesUnderFaults(t *testing.T) {
+	requireMountSupport(t)
 	t.Parallel()
 	runEpisodes(t, "mounts,quorum-loss,kill-all")
+}
+
+func TestMountsKeepSavesAfterLeasesExpire(t *testing.T) {
+	requireMountSupport(t)
+	t.Parallel()
+	runEpisodes(t, "mount-lease")
 }
 
 // TestExistingCluster follows the procedure for real machines, where the faults come from outside.
