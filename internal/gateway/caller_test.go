@@ -217,15 +217,19 @@ func (f *fixture) waitForLogLine(pattern string) {
 
 func testUnansweredExpectationCountsFromItsHeader(f *fixture) {
 	const continueTimeout = time.Second
-	for _, isOverlapping := range []bool{false, true} {
+	for _, lastSave := range []string{"before the pause", "before the header", "after the header"} {
 		waiting := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
 			var text strings.Builder
 			request.Header.Set("Expect", "100-continue")
 			require.NoError(f, request.Write(&text))
 			header, body, _ := strings.Cut(text.String(), "\r\n\r\n")
+			f.withSecondGateway().mustPut("file", makeData(4))
+			time.Sleep(overlapMargin)
 			f.pauseProcesses("gateway-0")
 			defer f.cluster.Resume("gateway-0")
-			f.withSecondGateway().mustPut("file", makeData(1))
+			if lastSave != "before the pause" {
+				f.withSecondGateway().mustPut("file", makeData(1))
+			}
 			_, err := io.WriteString(socket, header+"\r\n\r\n")
 			require.NoError(f, err)
 			bodyResult := make(chan error)
@@ -233,18 +237,22 @@ func testUnansweredExpectationCountsFromItsHeader(f *fixture) {
 				_, err := io.WriteString(socket, body)
 				bodyResult <- err
 			})
-			if isOverlapping {
+			if lastSave == "after the header" {
 				time.Sleep(continueTimeout - overlapMargin/3)
 				f.withSecondGateway().mustPut("file", makeData(3))
 			}
 			return <-bodyResult
 		})
-		if _, err := waiting.put("file", makeData(2), s3.PutObjectInput{}); isOverlapping {
-			f.requireError(err, http.StatusConflict, "OperationAborted")
-		} else {
+		switch _, err := waiting.put("file", makeData(2), s3.PutObjectInput{}); lastSave {
+		case "before the pause":
+			require.NoError(f, err)
+			f.requireContent("file", makeData(2))
+		case "before the header":
 			// The gateway cannot tell whether the header has preceded the save.
 			f.requireError(err, http.StatusServiceUnavailable, "ServiceUnavailable")
 			f.requireContent("file", makeData(1))
+		default:
+			f.requireError(err, http.StatusConflict, "OperationAborted")
 		}
 	}
 	f.requireContent("file", makeData(3))

@@ -10,4 +10,7 @@ The record had no time for either call, so this is inferred. The gateway logged 
 
 **Fix.** The record has the start of the abort, and the checker applies the limit of 5 s to the time before it, and to the abort. The limit and the workload are unchanged.
 
-**Test.** `TestAvailability` of the checker, with either part 1 ms too long.
+A second model found that wider than its cause: only a gateway cancels other attempts, and only before a refusal that depends on the bucket's state. The Go client and all other outcomes have one limit for both calls again.
+The remaining case cannot have it. The cancellation is a write, which may take 4.4 s, and a gateway that gave up on it earlier could report a refusal for a call that a proxy's copy has applied.
+
+**Test.** `TestAvailability` of the checker, with either part 1 ms too long, and with another outcome.

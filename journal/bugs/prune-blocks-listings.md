@@ -14,7 +14,10 @@ So after a power cut of four machines, an allocation that nobody wrote to could 
 **Fix.** An operation of the collector takes a new ballot if the present one has been idle for 250 ms. Its `Prepare` needs seven members, so without them it leaves nothing behind.
 
 A batch that the loss itself interrupts remains undecidable. Answering below it could report a lower version than an earlier listing did.
-So the injector now checks for a tentative batch after its kills. It then restarts the nodes, waits until all agree, and kills the same four again, at most three times. The final reads are unchanged.
+The checker forbids that too, so no product can pass the released test if its kills interrupt a prune.
+
+**Failed attempt.** The injector looked for a tentative batch 0.5 s after its kills, and then repeated them up to three times, or restarted the four nodes of `wipe-four`. That excused a batch of any origin, in `wipe-four` without a limit.
+It now raises the retention, waits until no version changes for 1.5 s, and kills once. No batch is excused. The released test could also meet a prune that fell due after its kills, so a further allocation now has one in every run.
 That is weaker than before in one respect: an inspection does not show when a batch began, so the check also excuses one from the 0.5 s after the kills, here and in `wipe-four`. A later one still fails the run.
 
 **Test.** `TestPruneWithoutAQuorumLeavesListingsReadable`.

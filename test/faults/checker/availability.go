@@ -114,6 +114,16 @@ func (c *availabilityChecker) countImpairedHolders(upload *record.Operation, per
 	return count
 }
 
+// getSeparateAbortTime returns the start of an abort that has its own RefusalLimit, or 0. Before a gateway reports a refusal that
+// depends on the bucket's state, it cancels the call's other attempts. That is a further write, so the refusal can take the whole limit.
+func getSeparateAbortTime(operation *record.Operation) int64 {
+	outcome := operation.Response.Outcome
+	if operation.Request.Gateway == "" || (outcome != record.OutcomeConditionFailed && outcome != record.OutcomeNotFound) {
+		return 0
+	}
+	return operation.Response.AbortBegun
+}
+
 func (c *availabilityChecker) checkRefusal(operation *record.Operation) {
 	period := getActiveInterval(operation)
 	// The repetition of a deletion with an unknown outcome may have only the name left to remove.
@@ -129,8 +139,7 @@ func (c *availabilityChecker) checkRefusal(operation *record.Operation) {
 		if overlap.start >= overlap.end || c.mayFailWithAllNodes(operation, interval{period.start, overlap.end}) {
 			continue
 		}
-		// The abort of a refused upload is a call of its own, with its own limit.
-		abortBegun := min(max(operation.Response.AbortBegun, overlap.start), overlap.end)
+		abortBegun := min(max(getSeparateAbortTime(operation), overlap.start), overlap.end)
 		duration := time.Duration(max(abortBegun-overlap.start, overlap.end-abortBegun))
 		c.report.SlowestRefusal = max(c.report.SlowestRefusal, duration)
 		if duration > RefusalLimit {

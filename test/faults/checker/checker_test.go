@@ -214,7 +214,7 @@ func TestAvailability(t *testing.T) {
 	refusedPut, failedGet := makePut(11000, 11001, 1).withOutcome(unavailable), makeGet(11000, 11001, 0).withOutcome(unavailable)
 	slowPut := makePut(9000, 15001, 1).withOutcome(unknown)
 	makeAborted := func(abortBegun, end int64) call {
-		aborted := makePut(9000, end, 1).withOutcome(unknown)
+		aborted := makePut(9000, end, 1).withCondition(record.IfVersion, 0, 9).withOutcome(record.OutcomeConditionFailed).withGateway()
 		aborted.Response.AbortBegun = convertMilliseconds(abortBegun)
 		return aborted
 	}
@@ -241,6 +241,7 @@ func TestAvailability(t *testing.T) {
 		"refusal and abort in time":   {"", makeAborted(15000, 20000), makeOutages(record.OutagePause, 4)},
 		"late refusal before abort":   {RuleSlowRefusal, makeAborted(15001, 15002), makeOutages(record.OutagePause, 4)},
 		"late abort":                  {RuleSlowRefusal, makeAborted(11000, 16001), makeOutages(record.OutagePause, 4)},
+		"abort after another outcome": {RuleSlowRefusal, makeAborted(15000, 20000).withOutcome(unknown), makeOutages(record.OutagePause, 4)},
 		"paused client":               {"", slowPut, append(makeOutages(record.OutagePause, 4), clientPause...)},
 		"unreadable with 1 wiped":     {RuleFailedGet, failedGet, makeOutages(record.OutageWipe, 1)},
 		"unreadable with 2 down":      {"", failedGet, makeOutages(record.OutageKill, 2)},

@@ -1,13 +1,10 @@
 package injector
 
 import (
-	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/test/faults/checker"
 	"github.com/picoleta/ostraka/test/faults/record"
 	"github.com/picoleta/ostraka/test/faults/workload"
@@ -200,48 +197,23 @@ func (i *injector) quiesce() {
 	i.isQuiescent = true
 }
 
-func (i *injector) waitForConvergence() {
-	i.runStep(func(ctx context.Context) error {
-		if _, isConverged := workload.WaitForConvergence(ctx, i.observer); !isConverged {
-			return errors.New("the members did not converge after the clients stopped")
-		}
-		return nil
-	})
-}
-
 func (i *injector) resumeLoad() {
 	i.isQuiescent = false
 	i.runStep(i.startClients)
 }
 
-// hasTentativeBatch follows the kill of four nodes without load. It first lets the time pass in which a prune can still begin.
-func (i *injector) hasTentativeBatch() (isFound bool) {
-	i.sleep(2 * coordinator.MaxBackgroundIdleTime)
-	i.retryStep(func(ctx context.Context) error {
-		inspections, err := workload.InspectAllocations(ctx, i.observer)
-		isFound = err == nil && slices.ContainsFunc(inspections, func(inspection *record.Inspection) bool {
-			return slices.ContainsFunc(inspection.Members, func(member record.Member) bool { return member.TentativeBatches > 0 })
-		})
-		return err
-	})
-	return isFound
-}
-
 func (i *injector) wipeFourNodes() {
 	i.quiesce()
+	i.suspendPrunes()
 	nodes := shuffleElements(i.random, i.nodes)[:record.MemberCount-record.ReadQuorum]
 	for _, node := range nodes {
 		i.killProcess(node)
 		i.replaceDisk(node, "")
 	}
-	// The kills may have interrupted a node's own batch, such as a prune. Six members cannot decide it,
-	// and the listing with which a client starts would wait for that forever.
-	if i.hasTentativeBatch() {
-		i.undoFaults(slices.Clone(i.activeFaults)...)
-	}
 	i.resumeLoad()
 	i.sleepBetween(200*time.Millisecond, time.Second)
 	i.healAllFaults()
+	i.setRetention(record.Retention, workload.ListAllocations()...)
 	i.waitForRepair()
 }
 

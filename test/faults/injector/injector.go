@@ -202,7 +202,13 @@ func (i *injector) verifyFinalState() {
 		_, err := workload.RecordConvergence(ctx, i.observer, i.config.GetRecordDirectory())
 		return err
 	})
-	i.killNodesForReadBack()
+	i.suspendPrunes()
+	checkListing := i.scheduleExpiry()
+	i.runStep(func(context.Context) error {
+		stopped := shuffleElements(i.random, i.nodes)[:record.MemberCount-record.ReadQuorum]
+		i.logEvent("  read back without %s", joinNames(stopped))
+		return applyToAll(stopped, (*process).kill)
+	})
 	if i.err != nil && i.script != nil {
 		// The run has failed, and the final reads still show whether it has lost data. Repair may be incomplete, so no further node stops.
 		i.timeline.Failures, i.err = append(i.timeline.Failures, i.err.Error()), nil
@@ -213,26 +219,7 @@ func (i *injector) verifyFinalState() {
 	i.runStep(func(context.Context) error {
 		return workload.RecordReadBack(i.ctx, i.observer, i.config.GetRecordDirectory())
 	})
-}
-
-// killNodesForReadBack repeats the kills if they interrupt a node's own batch, such as a prune, because six members cannot decide that.
-func (i *injector) killNodesForReadBack() {
-	const maxAttemptCount = 3
-	stopped := shuffleElements(i.random, i.nodes)[:record.MemberCount-record.ReadQuorum]
-	for range maxAttemptCount {
-		i.runStep(func(context.Context) error {
-			i.logEvent("  read back without %s", joinNames(stopped))
-			return applyToAll(stopped, (*process).kill)
-		})
-		if !i.hasTentativeBatch() {
-			return
-		}
-		i.runStep(func(ctx context.Context) error { return i.startProcesses(ctx, stopped) })
-		i.waitForConvergence()
-	}
-	i.runStep(func(context.Context) error {
-		return fmt.Errorf("each of %d kills of four nodes left a tentative batch", maxAttemptCount)
-	})
+	checkListing()
 }
 
 // requireSpreadContent fails a run in which every save has fallen back to its allocation's own group.

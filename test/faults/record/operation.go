@@ -196,7 +196,7 @@ type Response struct {
 	Corruption string `json:"corruption,omitempty"`
 	// Stall is the time for which a request with IsStalled sent nothing. It is zero if the request failed earlier.
 	Stall Period `json:"stall,omitzero"`
-	// AbortBegun is the start of the further call that aborts a refused multipart upload, or 0.
+	// AbortBegun is the start of the further call that aborts a refused multipart upload through S3, or 0.
 	AbortBegun int64 `json:"abort_begun,omitempty"`
 }
 

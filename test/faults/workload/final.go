@@ -67,6 +67,15 @@ func makeInspection(name string, members []client.MemberReport) *record.Inspecti
 	return inspection
 }
 
+// CheckConvergence returns an error unless all members of allocation agree.
+func CheckConvergence(ctx context.Context, allocation *client.Allocation) error {
+	report, err := allocation.Inspect(ctx)
+	if inspection := makeInspection(allocation.GetName(), report.Members); err == nil && !inspection.IsConverged() {
+		return fmt.Errorf("the members have not converged: %+v", inspection)
+	}
+	return err
+}
+
 // WaitForConvergence returns the first inspections in which all members agree, or the last ones before ctx ends.
 func WaitForConvergence(ctx context.Context, connection *client.Client) (inspections []*record.Inspection, isConverged bool) {
 	for {

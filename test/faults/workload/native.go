@@ -129,7 +129,6 @@ func uploadParts(
 	getStallGate(ctx).waitForResumption()
 	result, err := upload.Complete(ctx, parts, client.CompleteOptions{Condition: condition})
 	if errors.Is(err, client.ErrConflict) {
-		recordAbortTime(ctx)
 		_ = upload.Abort(ctx) // It only frees space.
 	}
 	return result, err
