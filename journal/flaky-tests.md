@@ -89,3 +89,9 @@ entry answers if that lookup is slow. The test now repeats the lookup.
 
 Two dependences on timing were found by reading, and neither was seen to fail. `TestAcknowledgedWriteSurvivesExchangeOfThreeNodes` needs a narrow batch, so its writer now waits until it knows that three members are down.
 `TestSevenNodesTakeWritesAfterAllAreKilledUnderLoad` now waits until all members have the parent of each interrupted write. No assertion has changed.
+
+## A restore with a fixed timeout
+
+`TestLargeBackupIsRestoredWhole` once did not finish its restore within a minute, with `-race` at a load average of 300. A step that a fixed timeout restarts from its beginning would have been a bug of the product.
+But the restore of 12,000 allocations needs 6 s of CPU when instrumented, and took 11.6 s at a load average of 230. With signals that let the process run for only a fifth of the time, it took 52 s, and logged no repetition.
+So it scales with the share of the CPU, which the test's controller and ten nodes divide with five other tests. Its timeout now grows with the duration of the creations, and its lookup no longer has to finish within 200 ms.

@@ -171,7 +171,7 @@ A model that wrote none of these changes read their diffs, and ran the mutants t
 
 ## Episodes and tests that CI omitted
 
-`TestPromisesHoldOnTwoDevices` now runs `rotation`, `frontends`, `controllers`, `split` and `wipe` with `--bulk-dirs`, in about 35 s beside other clusters. `mount-lease` takes 35 s by itself, and `overload` would starve those clusters, so both stay out.
+`TestPromisesHoldOnTwoDevices` now runs `rotation`, `frontends`, `controllers`, `split` and `wipe` with `--bulk-dirs`, in about 35 s beside other clusters. `mount-lease` and `overload` [followed](ci.md#time-for-more-tests).
 Of eight runs of all seven episodes with `--bulk-dirs`, five passed, and so did three after the fixes. The others found [an undecided prune](bugs/prune-blocks-listings.md) and [a false error of `close`](bugs/mount-close-reports-other-conflict.md).
 
 The two tests of conflicts that need `OSTRAKA_LONG_TESTS` passed once. One takes 200 s, and the other depends on a timeout of 30 ms, so CI still omits them.
@@ -180,3 +180,29 @@ The simulator reached the mutant `spread-publishes-in-sealed-range` so rarely th
 
 `TestOversizedMessagesFailOnlyTheirCall` failed once with the race detector, at a load average of 400. The server encodes a reply under its connection's mutex, here 64 MiB, and the client replaces a connection after 1.5 s of silence.
 An encoder that sleeps for 3 s gives the same error. The test concerns the limit on sizes, so it now has a long call timeout, and the same assertions.
+
+## Every test that changed since the release
+
+A model that wrote none of these changes read the diff of each modified or deleted test file against the release. It ran the old case where the table says so, and no mutants.
+Files that the table omits only gained cases, or followed a signature or a text.
+
+| Test | Verdict |
+|---|---|
+| The injector's repeated kills, and the restart in `wipe-four` | **Weaker, and replaced:** [no batch is excused](bugs/prune-blocks-listings.md) |
+| The checker's separate limit for an abort | **Wider than its cause, and [narrowed](bugs/fault-test-times-two-calls.md)** to a gateway's refusals that depend on the bucket's state |
+| `TestS3/unanswered-expectation` | Its 503 is [a necessary cost](bugs/gradual-arrival-at-paused-gateway.md). **It had lost its only success,** and has one again |
+| `TestOldDiskCausesNoConflict` | Stricter for the present coordinator. **It had dropped a write that an earlier release acknowledges on eight members, and that case now fails:** with one old disk, the next write gets a false conflict. Seven holders without a certificate are also an unacknowledged write, with which an overlapping one must conflict. The case joins `TestKnownBugTwoOldDisksAmongSevenHoldersCauseAConflict` and its row. Without an old disk it is an ordinary test again |
+| `TestFastPathEndsAtItsLimit` | The threshold moved from three slow members to one. It now has both |
+| The scenarios with `storeEarlierFastPathWrite` | As strict: the same holders, old disks and final reads. The acknowledgment that they no longer assert is forbidden by `TestFastPathNeedsAllMembers` |
+| `TestRoundsOfSavesAndOpens`, `TestSaveIsCertifiedBeforeTwoFailuresAreNoticed` | They expect two rounds beside an absent member, and still exactly. That is [the recorded cost](bugs/three-old-disks.md) of a fix |
+| The simulator's checks of conflicts | Stricter. Two lacking members fewer prove a batch unacknowledged, and the excuse beside two old disks covers only a batch on exactly seven, which has its row |
+| `TestStateIsIncompleteWhileAReadQuorumIsUnreported`, `TestLargeClusterIsCompleteOnceEachGroupHasSixHeardMembers`, `TestLargeClusterAdmitsAnEmptyDiskBesideAnUnreportedGroup` | A name may now be denied in states where it could not, and these assert the refusal of a backup there. That follows the rule: each creation needs more recorders than the unreported nodes and two old disks together. One node fewer still denies no name, and `TestTwoOldDisksHideNoAcknowledgedChange` has the rule's mutants |
+| `TestGrantsDoNotChangeWhileAllRecordersOfAChangeMayBeUnreported` | As strict. The hidden change is a new grant, because a removal now needs more recorders than that scenario has |
+| `TestRevocationThatTooFewNodesRecordAppliesAndIsNotAcknowledged`, `TestNoGroupIsAcknowledgedThatTwoOldDisksCouldHide`, `TestNamingNeedsAWriteQuorum` | Stricter thresholds |
+| `TestRecoveryEndsAfterStaleNodesHaveRegisteredOnTheOldState` | As strict. It now waits for the position that ten creations of keys had only implied |
+| `TestFullStoreReclaimsSparseDeletions`, `TestRangeWriteConfirmsOnlyASourceThatItKeeps`, `TestLostAllocationWithALockedSnapshotIsNotDeleted` | Stricter |
+| `TestOversizedMessagesFailOnlyTheirCall` | It lost only an implied limit of 1.5 s on encoding 64 MiB. It now also requires that the connection stays the same |
+| `TestOnlyRecentStallsCount`, and the router's two deleted expected failures | They follow a stricter rule, under which all reads add up. `TestShortReadsDoNotDelayRefusal` and `TestReadsOutlastTheTimeoutBesideAWriteQuorum` require the opposite of the deleted ones |
+| `openWithoutTrash` | **It had lost a forced download with a scan.** `TestForcedDownloadWithAScanReplacesNoOpenFileWithoutATrash` has that again, and passes |
+| `checkOuterDownloadRevertsNoInnerUpload`, `TestArrivalTimeIncludesTheTimeBeforeAcceptAndRead`, the mount's tests of bases | The same assertions, or more. The eviction of bases is now tested at a lower limit than the default |
+| The mutant `spread-publishes-in-sealed-range` | Still detected, but by a test of the history. The simulator's reach there is no longer checked |

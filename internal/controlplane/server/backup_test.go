@@ -1,11 +1,13 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -73,6 +75,7 @@ func TestLargeBackupIsRestoredWhole(t *testing.T) {
 	const allocationCount = 12_000
 	c := startCluster(t, 1)
 	c.startNodes(10)
+	startTime := time.Now()
 	var creations errgroup.Group
 	creations.SetLimit(128)
 	for index := range allocationCount {
@@ -81,11 +84,15 @@ func TestLargeBackupIsRestoredWhole(t *testing.T) {
 		})
 	}
 	require.NoError(t, creations.Wait())
+	// The restore is CPU-bound, and takes about half as long as the creations. So its timeout must follow the machine's speed.
+	restoreTimeout := time.Minute + 2*time.Since(startTime)
 	c.configs[0].RestoreFrom = c.writeBackup()
 	c.wipeAllControllers()
 	c.startAllControllers()
 	// The same client goes on, although the revisions have begun again.
-	waitUntil(t, c.isCurrent)
+	require.Eventually(t, func() bool {
+		return errors.Is(getError(c.admin.ResolveAllocation(t.Context(), "absent")), api.ErrNotFound)
+	}, restoreTimeout, 20*time.Millisecond)
 	require.Equal(t, allocationCount, c.getStatus().Allocations)
 	created := c.createAllocation("later")
 	require.NoError(t, getError(c.admin.ResolveAllocation(t.Context(), "later")))

@@ -189,6 +189,22 @@ func TestOpenFileIsNotReplacedWithoutATrash(t *testing.T) {
 	}
 }
 
+func TestForcedDownloadWithAScanReplacesNoOpenFileWithoutATrash(t *testing.T) {
+	target, file := openWithoutTrash(t, os.O_WRONLY)
+	target.IsUnchecked = false
+	_, err := target.ReplaceFile(makeContent("download", nil))
+	require.ErrorIs(t, err, ErrOpenForWriting)
+	_, err = file.WriteString("later save")
+	require.NoError(t, err)
+	requireOnlyFile(t, target.getPath("file"), "later save")
+
+	target, _ = openWithoutTrash(t, os.O_RDONLY)
+	target.IsUnchecked = false
+	_, err = target.ReplaceFile(makeContent("download", nil))
+	require.NoError(t, err)
+	requireOnlyFile(t, target.getPath("file"), "download")
+}
+
 func TestKnownBugWriteOfAnInvisibleWriterIsLostWithoutATrash(t *testing.T) {
 	target, file := openWithoutTrash(t, os.O_WRONLY)
 	// The writer now appears as one on another NFS client does.

@@ -58,16 +58,26 @@ func TestOldDiskCausesNoConflict(t *testing.T) {
 	}
 }
 
-func TestFastPathEndsAtItsLimit(t *testing.T) {
+func TestFastPathWriteOfEarlierReleaseCausesNoConflict(t *testing.T) {
 	s := newScenario(t)
-	client := s.newClient()
-	client.setHealth("0", wire.HealthSlow)
-	write := client.put("x", "content")
-	client.prepare(allMembers)
-	client.deliver(wire.KindAccept, allMembers)
-	require.False(t, write.isDone, "members report this batch as unacknowledged until they have its certificate")
-	client.certify(allMembers)
-	write.requireApplied()
+	s.storeEarlierFastPathWrite(firstEight, "x", "first")
+	other := s.newClient()
+	secondWrite := other.put("x", "second")
+	other.run(allMembers)
+	secondWrite.requireApplied()
+}
+
+func TestFastPathEndsAtItsLimit(t *testing.T) {
+	for _, slowMembers := range []string{"0", "012"} {
+		client := newScenario(t).newClient()
+		client.setHealth(slowMembers, wire.HealthSlow)
+		write := client.put("x", "content")
+		client.prepare(allMembers)
+		client.deliver(wire.KindAccept, allMembers)
+		require.False(t, write.isDone, "members report this batch as unacknowledged until they have its certificate")
+		client.certify(allMembers)
+		write.requireApplied()
+	}
 }
 
 func TestContendedWriteConflictsWithTheWinnerAtItsNextCoordinator(t *testing.T) {

@@ -29,13 +29,18 @@ func TestKnownBugThreeOldDisksAmongSevenHoldersHideAWrite(t *testing.T) {
 
 // Five certificates are also what a write leaves that still waits for its quorum, and an overlapping one must conflict with that.
 func TestKnownBugTwoOldDisksAmongSevenHoldersCauseAConflict(t *testing.T) {
-	s := newScenario(t)
-	s.decideWrite(firstSeven, "x", "acknowledged")
-	s.revertMembers("01")
-	other := s.newClient()
-	write := other.put("x", "later")
-	other.run(allMembers)
-	write.requireStatus(history.StatusConflict)
+	certified, earlierRelease := newScenario(t), newScenario(t)
+	certified.decideWrite(firstSeven, "x", "acknowledged")
+	certified.revertMembers("01")
+	// Seven holders without a certificate are such a write too.
+	earlierRelease.storeEarlierFastPathWrite(firstEight, "x", "acknowledged")
+	earlierRelease.revertMembers("0")
+	for _, s := range []*scenario{certified, earlierRelease} {
+		other := s.newClient()
+		write := other.put("x", "later")
+		other.run(allMembers)
+		write.requireStatus(history.StatusConflict)
+	}
 	t.Skip("known bug: a write conflicts with an earlier one of whose seven certificates two were on undetected old disks")
 }
 

@@ -136,6 +136,7 @@ func TestOversizedMessagesFailOnlyTheirCall(t *testing.T) {
 	receiveValue(t, responders).Reply(oversized)
 	require.ErrorIs(t, receiveValue(t, result), ErrTooLarge)
 	require.NoError(t, f.callServer(nil))
+	require.EqualValues(t, 1, f.acceptedCount.Load())
 }
 
 func TestUnansweredCallTimesOutOnALiveConnection(t *testing.T) {
