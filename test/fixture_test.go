@@ -29,7 +29,7 @@ const (
 	fixtureRetention = 100 * 365 * 24 * time.Hour
 )
 
-var fixtureReleases = []string{"0.1.0", "format-2", "format-2-fixes"}
+var fixtureReleases = []string{"0.1.0", "format-2", "format-2-fixes", "format-3"}
 
 var fixtureAttributes = map[string]string{"content-type": "text/plain", "x-amz-meta-owner": "Zoë"}
 
@@ -84,6 +84,19 @@ func startFixture(t *testing.T, archivePath string, wipedProcesses ...string) *c
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), manifest, 0o600))
 	}})
+}
+
+// installFixture returns the archive's cluster with no process running.
+func installFixture(t *testing.T, archivePath string, options clustertest.Options) *clustertest.Cluster {
+	// `dev up` would start every node, so it only creates the manifest.
+	c := clustertest.Start(t, options)
+	manifest := c.GetManifest()
+	c.Wipe(manifest.GetNames()...)
+	for _, name := range []string{"credentials", "logs"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, name)))
+	}
+	extractFixture(t, archivePath, c.Directory, manifest.Settings)
+	return c
 }
 
 // extractFixture gives the archive's client configurations the controller of settings.

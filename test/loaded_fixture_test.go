@@ -109,20 +109,13 @@ func killUnderLoad(t *testing.T, c *clustertest.Cluster) (acknowledgedCounts [lo
 
 // checkLoadedFixture starts the archive's cluster without downNodes, and later with them.
 func checkLoadedFixture(t *testing.T, archivePath string, downNodes ...string) {
-	// `dev up` would start every node, so it only creates the manifest.
-	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
-	manifest := c.GetManifest()
-	c.Wipe(manifest.GetNames()...)
-	for _, name := range []string{"credentials", "logs"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, name)))
-	}
-	extractFixture(t, archivePath, c.Directory, manifest.Settings)
+	c := installFixture(t, archivePath, clustertest.Options{Controllers: 1})
 	encoded, err := os.ReadFile(filepath.Join(c.Directory, acknowledgedCountsPath))
 	require.NoError(t, err)
 	var acknowledgedCounts [loadedWriterCount]int
 	require.NoError(t, json.Unmarshal(encoded, &acknowledgedCounts))
 
-	names := manifest.GetNames()
+	names := c.GetManifest().GetNames()
 	c.Start(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(downNodes, name) })...)
 	connection := c.NewClient()
 	for writer := range loadedAllocationCount {
