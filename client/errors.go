@@ -44,7 +44,7 @@ var (
 	ErrTooManyFiles = engine.ErrTooManyFiles
 	// ErrOverloaded is an ErrUnavailable: too many writes to the allocation are queued. Repeat the write after a delay.
 	ErrOverloaded = engine.ErrOverloaded
-	// ErrQuotaExceeded is an ErrNoSpace caused by Settings.QuotaBytes.
+	// ErrQuotaExceeded is an ErrNoSpace caused by Settings.QuotaBytes or TotalQuotaBytes.
 	ErrQuotaExceeded = engine.ErrQuotaExceeded
 	// ErrSizeMismatch is an ErrInvalid: the body's length differs from PutOptions.Size.
 	ErrSizeMismatch = engine.ErrSizeMismatch

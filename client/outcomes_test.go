@@ -107,14 +107,19 @@ func testPrunedFile(t *testing.T, f *clienttest.Fixture) {
 }
 
 func testQuotaBeforeUpload(t *testing.T, f *clienttest.Fixture) {
-	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{QuotaBytes: new(int64(1 << 20))}))
-	body, options := iotest.ErrReader(errors.New("the body was read")), client.PutOptions{Size: 64 << 20}
-	batch := f.NewBatch()
-	defer batch.Abort()
-	require.ErrorIs(t, batch.Put(t.Context(), "file", body, options), client.ErrQuotaExceeded)
-	upload, err := f.CreateUpload(t.Context(), "file", nil)
-	require.NoError(t, err)
-	require.ErrorIs(t, getError(upload.PutPart(t.Context(), 1, body, options)), client.ErrQuotaExceeded)
+	for _, update := range []client.SettingsUpdate{
+		{QuotaBytes: new(int64(1 << 20))},
+		{QuotaBytes: new(int64(0)), TotalQuotaBytes: new(int64(1 << 20))},
+	} {
+		require.NoError(t, f.UpdateSettings(t.Context(), update))
+		body, options := iotest.ErrReader(errors.New("the body was read")), client.PutOptions{Size: 64 << 20}
+		batch := f.NewBatch()
+		t.Cleanup(batch.Abort)
+		require.ErrorIs(t, batch.Put(t.Context(), "file", body, options), client.ErrQuotaExceeded)
+		upload, err := f.CreateUpload(t.Context(), "file", nil)
+		require.NoError(t, err)
+		require.ErrorIs(t, getError(upload.PutPart(t.Context(), 1, body, options)), client.ErrQuotaExceeded)
+	}
 }
 
 func TestBatchOutlastsTheOutageInWhichItBegan(t *testing.T) {

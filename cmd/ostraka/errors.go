@@ -72,7 +72,7 @@ var errorClasses = []struct {
 	{client.ErrReadOnly, exitFailure, "An admin permits changes with 'ostraka allocation set NAME --read-only=false'."},
 	{client.ErrSnapshotLocked, exitFailure, "'ostraka snapshot list' shows when each lock ends."},
 	{client.ErrPermission, exitFailure, "Check the access key in the configuration file. An admin sees its grants with 'ostraka key list'."},
-	{client.ErrQuotaExceeded, exitFailure, "Delete files, or have an admin raise the quota with 'ostraka allocation set NAME --quota SIZE'."},
+	{client.ErrQuotaExceeded, exitFailure, "Delete files, or have an admin raise --quota or --total-quota with 'ostraka allocation set'."},
 	{client.ErrNoSpace, exitFailure, "Delete files, or add nodes."},
 	{client.ErrTooManyFiles, exitFailure, "Nothing was changed. Repeat the command for each subdirectory."},
 	{client.ErrSizeMismatch, exitFailure, "The file changed during the upload, and was not stored."},

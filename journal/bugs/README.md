@@ -306,17 +306,17 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [Only versions without a changed file are pruned: `watch --since` exits with 6](open-snapshot-watch-cannot-resume-after-idle-versions.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
-- Open: [A spread allocation is deleted while one member is down: its space can stay for up to 2 hours](open-spread-deletion-keeps-space-while-one-node-is-down.md)
-- Open: [A spread multipart upload expires during a part: it is aborted](open-spread-expiry-aborts-upload-with-running-part.md)
-- Open: [A spread allocation's own group is full: large files are refused too](open-spread-full-group-refuses-large-files.md)
 - Open: [Three members of a data group are full: pruning stops](open-spread-full-members-block-pruning.md)
 - Open: [The files of a lost data group are deleted: the status stays `degraded`](open-spread-lost-data-group-stays-degraded.md)
-- Open: [Over about 6 commands a second write to a spread allocation: its replaced content is never freed](open-spread-many-writers-stop-release.md)
 - Open: [A spread file shares only the intact stripes of a damaged one: the status names it as lost](open-spread-readable-copy-is-named-as-lost.md)
-- Open: [`--upload-timeout` is below 30 s: saves to a spread allocation fail](open-spread-short-upload-timeout-refuses-small-saves.md)
-- Open: [A large file exceeds the total quota: it is refused only after its upload](open-spread-total-quota-checked-after-upload.md)
 - Open: [Hundreds of files are closed at once on a mount: its memory exceeds its limits](open-stress-concurrent-saves-exceed-mount-memory.md)
 - Open: [Over 64 MiB of small random writes precede one save: it downloads the file many times](open-stress-random-writes-make-close-download-file-many-times.md)
 - Open: [A file with thousands of extents gets many small saves: their metadata fills the disks, outside the total quota](open-stress-range-saves-fill-disks-beyond-total-quota.md)
 - Open: [A million files are newer than a snapshot: concurrent listings of it fail](open-stress-snapshot-listing-scans-newer-files.md)
 - Open: [Dozens of watchers read one version of many files: saves fail for seconds](open-stress-watchers-stall-saves-after-large-version.md)
+- [Many writing processes stopped the release of spread content](spread-many-writers-stop-release.md)
+- [One absent member delayed the deletion of all spread content](spread-deletion-keeps-space-while-one-node-is-down.md)
+- [The expiry aborted a spread multipart upload during a part](spread-expiry-aborts-upload-with-running-part.md)
+- [A short upload timeout refused small spread saves](spread-short-upload-timeout-refuses-small-saves.md)
+- [A spread allocation with a full group refused large files](spread-full-group-refuses-large-files.md)
+- [The total quota was checked only after the upload](spread-total-quota-checked-after-upload.md)

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// rangeLifetime is for how long new blobs share a range. Its seal frees the blobs of refused writes.
-	rangeLifetime = 30 * time.Second
 	// avoidancePeriod follows a failure of a location.
 	avoidancePeriod = 10 * time.Second
 	// openingTimeout bounds a blob's wait for a range, and leaves the owner's group half of deadline.Timeout.
@@ -141,7 +139,7 @@ func (p *Placer) openRange(ctx context.Context, owner cluster.AllocationID, r *s
 	r.reservation, _ = wait.ForCallback(ctx, func(done func(*staging.Reservation, error)) {
 		p.Stager.ReserveRange(p.Router, owner, r.location, history.MaxRangeLength, done)
 	})
-	lifetime := rangeLifetime
+	lifetime := history.RangeLifetime
 	if r.isUsable = r.reservation != nil && waitForWriteQuorum(ctx, votes); !r.isUsable {
 		p.avoidLocation(r.location)
 		lifetime = 0

@@ -172,7 +172,7 @@ func TestRangeIsSharedAndSealedAfterItsLastWrite(t *testing.T) {
 		}
 		first.ForgetBlobs(c.placer.Stager)
 		first.ForgetBlobs(c.placer.Stager)
-		time.Sleep(2 * rangeLifetime)
+		time.Sleep(2 * history.RangeLifetime)
 		c.requireCommitted(history.ChangeReserveRange)
 		second.ForgetBlobs(c.placer.Stager)
 		time.Sleep(time.Second)

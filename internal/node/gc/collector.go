@@ -92,7 +92,7 @@ type Collector struct {
 
 	prunes, uploads, stagings, deletions, discards *scheduler.Queue[cluster.AllocationID]
 	releases, ownerChecks, usageCounts, plans      *scheduler.Queue[cluster.AllocationID]
-	maintenances                                   *scheduler.Queue[cluster.AllocationID]
+	maintenances, finalDeletions                   *scheduler.Queue[cluster.AllocationID]
 	flushes                                        *scheduler.Queue[struct{}]
 	// discardPasses maps an allocation to its unfinished discardPass.
 	discardPasses sync.Map
@@ -130,6 +130,7 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 	c.uploads = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runUploadExpiry)
 	c.stagings = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runStagingExpiry)
 	c.deletions = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDeletion)
+	c.finalDeletions = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runFinalDeletion)
 	c.releases = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runReleases)
 	c.ownerChecks = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runOwnerCheck)
 	c.plans = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runPlan)

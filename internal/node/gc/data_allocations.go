@@ -55,12 +55,17 @@ func (c *Collector) runReleases(owner cluster.AllocationID, done func(error)) {
 		}
 	})
 	for _, release := range releases {
-		c.submitChanges(release.Location, 0, []history.Change{release.Deletion}, func(_ uint64, err error) {
+		c.submitChanges(release.Location, 0, release.Deletions, func(_ uint64, err error) {
 			if err != nil {
 				round.FinishCall(err)
 				return
 			}
-			c.submitChanges(owner, state.Head.Version, []history.Change{release.Finish}, func(_ uint64, err error) { round.FinishCall(err) })
+			c.submitChanges(owner, state.Head.Version, release.Finishes, func(_ uint64, err error) {
+				if err == nil && release.IsPartial {
+					c.releases.Add(owner, commitDelay)
+				}
+				round.FinishCall(err)
+			})
 		})
 	}
 }

@@ -20,6 +20,8 @@ type tracker struct {
 	ageRecord
 	// state is the replica's committed state.
 	state history.State
+	// periodEndVersion is endedPeriod.endVersion, or 0. A restart resets it, which only delays an abort.
+	periodEndVersion uint64
 	// isPruning is set from the start of a prune until all that had expired is pruned.
 	isPruning bool
 	// progressUptime is when the running prune began, or last committed a step. lastError is that of its last failure since.

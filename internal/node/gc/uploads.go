@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -8,7 +9,10 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
 
-// runUploadExpiry aborts one multipart upload that has not changed during the period that has ended, or else starts the next period.
+// commitDelay lets the Commit of the collector's own operation arrive before the next step.
+const commitDelay = time.Millisecond
+
+// runUploadExpiry ends one range or multipart upload that has not changed during the period that has ended, or else starts the next period.
 func (c *Collector) runUploadExpiry(allocation cluster.AllocationID, done func(error)) {
 	t, period := c.findEndedPeriod(allocation)
 	if t == nil {
@@ -18,20 +22,31 @@ func (c *Collector) runUploadExpiry(allocation cluster.AllocationID, done func(e
 	var head uint64
 	c.replicas.WithReplica(allocation, func(replica *replica.Replica) { head = replica.GetCommitted().Version })
 	snapshot := c.store.NewSnapshot()
-	abort, isFound := history.FindIdleUpload(snapshot, allocation, period.version)
+	change, isFound := history.FindIdleRange(snapshot, allocation, period.version)
+	mayHaveRunningPart := false
+	if !isFound {
+		change, isFound = history.FindIdleUpload(snapshot, allocation, period.version)
+		// A spread part is staged in a data group, so only its open range shows here. Beyond a further period, it may fail.
+		_, hasOpenRange := history.FindIdleRange(snapshot, allocation, period.endVersion)
+		mayHaveRunningPart = hasOpenRange && c.getUptime() < period.uptime+2*c.Timeouts.Upload+history.RangeLifetime
+	}
 	snapshot.Close()
+	if isFound && mayHaveRunningPart {
+		c.uploads.Add(allocation, c.getSweepInterval())
+		done(nil)
+		return
+	}
 	if isFound {
-		c.submitChanges(allocation, head, []history.Change{abort}, func(_ uint64, err error) {
+		c.submitChanges(allocation, head, []history.Change{change}, func(_ uint64, err error) {
 			if err == nil {
-				// The delay lets the Commit arrive.
-				c.uploads.Add(allocation, time.Millisecond)
+				c.uploads.Add(allocation, commitDelay)
 			}
 			done(err)
 		})
 		return
 	}
 	c.mutex.Lock()
-	t.uploads = (observation{})
+	t.uploads, t.periodEndVersion = observation{}, 0
 	if t.state.HasOpenUploads() {
 		t.uploads = observation{t.state.Head.Version, c.getUptime()}
 		c.uploads.Add(allocation, c.Timeouts.Upload)
@@ -41,15 +56,25 @@ func (c *Collector) runUploadExpiry(allocation cluster.AllocationID, done func(e
 	done(nil)
 }
 
-// findEndedPeriod returns the start of the period if it has ended. Otherwise it returns nil, and schedules the next run.
-func (c *Collector) findEndedPeriod(allocation cluster.AllocationID) (*tracker, observation) {
+// endedPeriod has the start of a period, and the head when this member first saw it ended.
+type endedPeriod struct {
+	observation
+	endVersion uint64
+}
+
+// findEndedPeriod returns the period if it has ended. Otherwise it returns nil, and schedules the next run.
+func (c *Collector) findEndedPeriod(allocation cluster.AllocationID) (*tracker, endedPeriod) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	t, group := c.findTracker(allocation)
 	if t == nil || t.uploads.version == 0 {
-		return nil, observation{}
+		return nil, endedPeriod{}
 	}
 	end := t.uploads.uptime + c.Timeouts.Upload
+	if t.state.Spread.OpenRangeCount > 0 {
+		// A save that begins last in a range also gets a whole period.
+		end += history.RangeLifetime
+	}
 	// A later member acts only if those before it have not, during a whole further period.
 	delay := end + time.Duration(c.getRank(group))*min(c.Timeouts.Upload, DefaultUploadTimeout) - c.getUptime()
 	for _, blob := range c.stagedBlobs[allocation] {
@@ -60,7 +85,8 @@ func (c *Collector) findEndedPeriod(allocation cluster.AllocationID) (*tracker, 
 	}
 	if delay > 0 {
 		c.uploads.Add(allocation, delay)
-		return nil, observation{}
+		return nil, endedPeriod{}
 	}
-	return t, t.uploads
+	t.periodEndVersion = cmp.Or(t.periodEndVersion, t.state.Head.Version)
+	return t, endedPeriod{t.uploads, t.periodEndVersion}
 }

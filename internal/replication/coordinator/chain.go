@@ -193,7 +193,7 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 	packing := batchPacking{term: t}
 	var deferred []*Submission
 	for _, s := range c.queue {
-		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsData() && !s.MayBeApplied()
+		needsSpace := lacksSpace && !s.isRecovery && s.Operation.NeedsGroupSpace() && !s.MayBeApplied()
 		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) || !t.resolveBase(s) ||
 			len(writes) == history.MaxBatchOperations || (len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes) {
 			break

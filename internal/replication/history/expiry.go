@@ -6,7 +6,6 @@ import (
 )
 
 // FindIdleUpload returns the change that aborts an upload which has not changed above version, unless it changes first.
-// Without one, it returns the change that seals a range of that age.
 func FindIdleUpload(reader kv.Reader, allocation cluster.AllocationID, version uint64) (Change, bool) {
 	keys := keyBuilder{allocation}
 	for key, value := range kv.ScanPrefix(reader, keys.makeUploadPrefix("")) {
@@ -16,5 +15,5 @@ func FindIdleUpload(reader kv.Reader, allocation cluster.AllocationID, version u
 			return Change{Kind: ChangeAbortUpload, Path: path, Upload: upload, Version: version}, true
 		}
 	}
-	return findIdleRange(reader, keys, version)
+	return Change{}, false
 }

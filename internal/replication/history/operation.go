@@ -136,6 +136,22 @@ func (o *Operation) AddsData() bool {
 	return false
 }
 
+// NeedsGroupSpace is AddsData without the steps of a save whose content goes to data groups. They add only a small record
+// here, and members at kv.SpaceExhausted refuse even those.
+func (o *Operation) NeedsGroupSpace() bool {
+	return slices.ContainsFunc(o.Changes, func(change Change) bool {
+		switch change.Kind {
+		case ChangeReserveRange, ChangeCreateUpload, ChangeCreateCheckedUpload, ChangeCompleteUpload:
+			return false
+		case ChangePut, ChangePutPart, ChangeWriteRanges:
+			blobs := change.Content.Staged
+			return len(blobs) == 0 || slices.ContainsFunc(blobs, func(blob Blob) bool { return !blob.IsRemote() })
+		default:
+			return change.Kind.isValid() && changeKinds[change.Kind].addsData
+		}
+	})
+}
+
 // AssignInlineBlobs gives each inline blob a new ID, and returns the blobs in the order of Changes.
 // It replaces Changes by a copy, so a batch that contains an earlier copy of the operation is unaffected.
 func (o *Operation) AssignInlineBlobs(newID func() cluster.UniqueID) []Blob {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -34,6 +35,8 @@ const (
 const (
 	// MaxRangeLength limits BlobRange.Count and SpreadChange.Blobs.
 	MaxRangeLength = 1024
+	// RangeLifetime is for how long a writer begins new blobs in a range. Its seal frees the blobs of refused writes.
+	RangeLifetime = 30 * time.Second
 	// counterEnd excludes the IDs of inline blobs from ranges.
 	counterEnd = 1 << 63
 )
@@ -74,7 +77,7 @@ func (s *SpreadState) Code(c *codec.Codec) {
 // IsDataAllocation reports whether the allocation has an owner.
 func (s *State) IsDataAllocation() bool { return s.Spread.Owner != cluster.AllocationID{} }
 
-// HasOpenUploads reports whether FindIdleUpload may find a multipart upload or a range.
+// HasOpenUploads reports whether FindIdleUpload or FindIdleRange may find one.
 func (s *State) HasOpenUploads() bool { return s.UploadCount > 0 || s.Spread.OpenRangeCount > 0 }
 
 // BlobRange has the blob IDs whose Origin is one of Count counters. Their Sequence stays random, so no reader can guess one.

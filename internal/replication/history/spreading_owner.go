@@ -79,35 +79,50 @@ func (a *applier) applyFinishRelease(change *Change) Status {
 	return StatusOK
 }
 
-// Release is one step of an owner's release queue. Finish may be committed in the owner once Deletion is committed in Location.
+// maxReleasedRanges bounds the ranges that one Release closes. Each writing process seals its own, so a step must take many.
+const maxReleasedRanges = 64
+
+// Release is one step of an owner's release queue. Finishes may be committed in the owner once Deletions are committed in Location.
 type Release struct {
-	Location         cluster.AllocationID
-	Deletion, Finish Change
+	Location            cluster.AllocationID
+	Deletions, Finishes []Change
+	// IsPartial is set if the queue of Location may have further entries.
+	IsPartial bool
 }
 
 // ListReleases returns the next step for each location that has one. reader must show a committed state.
 func ListReleases(reader kv.Reader, owner cluster.AllocationID) (releases []Release) {
-	keys := keyBuilder{owner}
-	for _, recorded := range ListLocations(reader, owner) {
-		location := recorded.ID
-		finished := &SpreadChange{Peer: location}
-		deletion := Change{Kind: ChangeDeleteBlobs, Spread: &SpreadChange{Peer: owner}}
-		for key := range kv.ScanPrefix(reader, keys.makeQueuePrefix(location, queuedRange)) {
-			finished.Range = mustLoadRange(reader, keys, key).BlobRange
-			break
-		}
-		if finished.Range.Count > 0 {
-			deletion.Kind, deletion.Spread.Range = ChangeCloseRange, finished.Range
-			deletion.Spread.Blobs = listPublishedBlobs(reader, keys, location, finished.Range)
-		} else {
-			finished.Blobs = listQueuedBlobs(reader, keys, location)
-			deletion.Spread.Blobs = finished.Blobs
-		}
-		if finished.Range.Count > 0 || len(finished.Blobs) > 0 {
-			releases = append(releases, Release{location, deletion, Change{Kind: ChangeFinishRelease, Spread: finished}})
+	for _, location := range ListLocations(reader, owner) {
+		if release := makeRelease(reader, keyBuilder{owner}, location.ID); len(release.Deletions) > 0 {
+			releases = append(releases, release)
 		}
 	}
 	return releases
+}
+
+// makeRelease takes ranges and blobs together, so that neither queue starves the other.
+func makeRelease(reader kv.Reader, keys keyBuilder, location cluster.AllocationID) Release {
+	release := Release{Location: location}
+	addStep := func(kind ChangeKind, deletion, finish SpreadChange) {
+		deletion.Peer, finish.Peer = keys.allocation, location
+		release.Deletions = append(release.Deletions, Change{Kind: kind, Spread: &deletion})
+		release.Finishes = append(release.Finishes, Change{Kind: ChangeFinishRelease, Spread: &finish})
+	}
+	publishedCount := 0
+	for key := range kv.ScanPrefix(reader, keys.makeQueuePrefix(location, queuedRange)) {
+		if release.IsPartial = len(release.Deletions) == maxReleasedRanges || publishedCount >= MaxRangeLength; release.IsPartial {
+			break
+		}
+		counters := mustLoadRange(reader, keys, key).BlobRange
+		published := listPublishedBlobs(reader, keys, location, counters)
+		publishedCount += len(published)
+		addStep(ChangeCloseRange, SpreadChange{Range: counters, Blobs: published}, SpreadChange{Range: counters})
+	}
+	if blobs := listQueuedBlobs(reader, keys, location); len(blobs) > 0 {
+		release.IsPartial = release.IsPartial || len(blobs) == MaxRangeLength
+		addStep(ChangeDeleteBlobs, SpreadChange{Blobs: blobs}, SpreadChange{Blobs: blobs})
+	}
+	return release
 }
 
 // mustLoadRange returns the range whose last counter ends indexKey.
@@ -146,8 +161,9 @@ func (a *applier) isCounterUsed(blob Blob) bool {
 	return false
 }
 
-// findIdleRange returns the change that seals a range which was reserved up to version.
-func findIdleRange(reader kv.Reader, keys keyBuilder, version uint64) (Change, bool) {
+// FindIdleRange returns the change that seals a range which was reserved up to version.
+func FindIdleRange(reader kv.Reader, owner cluster.AllocationID, version uint64) (Change, bool) {
+	keys := keyBuilder{owner}
 	for key := range kv.ScanPrefix(reader, keys.makeSpreadPrefix(tagOpenRange)) {
 		if record := mustLoadRange(reader, keys, key); record.version <= version {
 			return Change{Kind: ChangeSealRange, Spread: &SpreadChange{Peer: record.location, Range: record.BlobRange}}, true

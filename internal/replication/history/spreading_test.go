@@ -58,7 +58,7 @@ func TestOwnerPublishesOnlyReservedBlobs(t *testing.T) {
 	requireChangeStatus(t, r, StatusBlobAborted, makeRemotePut("b", makeCounterID(100), cluster.AllocationID{}))
 	requireChangeStatus(t, r, StatusBlobAborted, makeRemotePut("b", cluster.UniqueID{Origin: 100, Sequence: 8}, testPeer))
 
-	seal, isFound := FindIdleUpload(r.store, testAllocation, r.state.Head.Version)
+	seal, isFound := FindIdleRange(r.store, testAllocation, r.state.Head.Version)
 	require.True(t, isFound)
 	r.commitChanges(seal)
 	requireChangeStatus(t, r, StatusBlobAborted, makeRemotePut("b", makeCounterID(101), testPeer))
@@ -72,16 +72,14 @@ func TestOwnerQueuesSealedRangesAndReleasedBlobs(t *testing.T) {
 	r.commitChanges(makeDelete("a"), makeDelete("b"))
 	require.Empty(t, ListReleases(r.store, testAllocation))
 	require.Empty(t, r.commitChanges(makePrune(math.MaxUint64), makeSpreadChange(ChangeSealRange, testPeer, testRange)).Released)
-	for _, expected := range []Change{
+	releases := ListReleases(r.store, testAllocation)
+	require.Len(t, releases, 1)
+	require.Equal(t, testPeer, releases[0].Location)
+	require.Equal(t, []Change{
 		makeSpreadChange(ChangeCloseRange, testAllocation, testRange, last),
 		makeSpreadChange(ChangeDeleteBlobs, testAllocation, BlobRange{}, first),
-	} {
-		releases := ListReleases(r.store, testAllocation)
-		require.Len(t, releases, 1)
-		require.Equal(t, testPeer, releases[0].Location)
-		require.Equal(t, expected, releases[0].Deletion)
-		r.commitChanges(releases[0].Finish, releases[0].Finish)
-	}
+	}, releases[0].Deletions)
+	r.commitChanges(append(releases[0].Finishes, releases[0].Finishes...)...)
 	require.Equal(t, SpreadState{LocationCount: 1, RangeCount: 1}, r.state.Spread)
 }
 

@@ -1,9 +1,14 @@
-# A spread allocation's own group is full: large files are refused too
+# A spread allocation with a full group refused large files
 
-Status: open, and no fix has been tried. Found by an independent test, by a model. Its expected-failure test is `test/knownbugs/testdata/spread_full_group_refuses_large_files.py`.
+Found by an independent test, by a model: `spread_full_group_refuses_large_files`.
 
 - **Class:** other promise. **Promises:** SP1 (`auto` spreads when a member lacks space); docs/spreading.md says that a full group "still refuses small files".
 - **Trigger:** plain use. The allocation's own group fills, and the admin sets `--placement spread`. By the code, other allocations that fill 4 of its members have the same effect.
 - **Observed:** four data groups open on 10 empty nodes, but each put of 1 MiB exits with 1, `no space left`, for 30 s. No slot moves. 2 of 2 runs. With a half-full group it passes.
 - **Cause:** `ChangeReserveRange` and `ChangePut` have `addsData`, whatever the location of their content. `dequeueSubmissions` (internal/replication/coordinator/chain.go) refuses the reservation if 4 members are low on space. `openRange` (internal/engine/spreading/placer.go) then avoids the healthy data group, and the upload falls back to the full one.
-- **Fix:** let `Operation.AddsData` (internal/replication/history/operation.go) be false for a reservation, and for a change whose content is all remote. The metadata budget still bounds them.
+
+**Fix.** The coordinator no longer refuses the steps that store no fragment in the group: a reservation, a write whose content is all remote, and the creation and completion of a multipart upload. Members that have exhausted their reserve still refuse them.
+
+**Test.** `TestFullGroupTakesSavesWhoseContentIsSpread`.
+
+**Cost.** The records of such saves use the full members' reserve, down to the part that deletions need. In a full allocation that is not spread, the first part of a multipart upload is now refused instead of its creation.
