@@ -27,6 +27,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [collection](collection.md) | Committed prunes free space, by ages in uptime | Superseded in part by [pruning.md](pruning.md), for the conditions of a prune and the ages of versions |
 | [access](access.md) | A grant reaches back to the version at which it was given | Current |
 | [format-3](format-3.md) | Stored types have tagged fields, and files have identities | Current |
+| [format-4](format-4.md) | One batch upgrades an allocation, once seven members know the cluster version | Current |
 | [conflict-rule](conflict-rule.md) | Members decide each conflict from exact evidence | Current |
 | [old-disks](old-disks.md) | A restarted member's lack of a batch is no evidence | Current |
 | [pruning](pruning.md) | A prune needs a deletion, or 8 fragments of the successor | Current |

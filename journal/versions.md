@@ -48,7 +48,7 @@ Status: current
 
 - Release 0.1.0 cannot be changed. Its node opens its own store before it calls, which rotates Pebble's manifest. Its controller rewrites `tls/`, and logs only that
   too few controllers answer; the status has the cause. On a directory that is already upgraded, it exits with a format error and calls nobody, so there is no finding.
-- No format depends on the cluster version yet. It is in `cluster.Map`.
+- [Format 4](format-4.md) is the first that depends on the cluster version.
 - A gateway that is down, and that a recovery has lost, does not hold back a raise. It is refused if it is too old.
 - Old controllers that recover from nodes with a higher version refuse their witnesses. Only the nodes' logs say so, and no test runs that case.
 - Each controller keeps its refusals in memory, so a restart forgets them.

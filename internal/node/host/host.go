@@ -16,6 +16,8 @@ import (
 type Catalog interface {
 	// GetGroups returns the groups of which the node is a member or the incoming node, in order of ID.
 	GetGroups() []*cluster.Group
+	// GetClusterVersion returns that of the node's map. The node has stored it durably.
+	GetClusterVersion() wire.Version
 	// IsRemoved reports whether the node was removed from the cluster, which is final.
 	IsRemoved(cluster.NodeID) bool
 	// ListAllocations does not block, and later calls done with all of the group's allocations.

@@ -15,6 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/metrics/latency"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/node/handover"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -48,6 +49,7 @@ type Node struct {
 	runID        cluster.RunID
 	startedAt    time.Duration
 	env          *wire.Environment
+	catalog      host.Catalog
 	store        kv.Store
 	diskQueue    DiskQueue
 	log          WriteLog
@@ -77,6 +79,7 @@ func Start(config Config) *Node {
 		store: config.Store,
 		cache: newReplicaCache(cmp.Or(config.CacheCapacity, defaultCacheCapacity)),
 
+		catalog:      config.Catalog,
 		startedAt:    config.Environment.Clock.GetElapsed(),
 		writeLatency: cmp.Or(config.WriteLatency, new(latency.Histogram)),
 		diskQueue:    config.DiskQueue,

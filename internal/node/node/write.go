@@ -65,12 +65,20 @@ func (n *Node) serveBallot(
 	return n.serveWrite(request, ballot.Epoch, responder, a, write)
 }
 
-func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attempt) wire.Status {
+func (n *Node) servePrepare(request *wire.Prepare, version wire.Version, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
 		if entry.holder.shouldRefuse(request, entry.hasTail(), now) {
 			return entry.replica.RefusePrepare(entry.holder.home), false
 		}
+		if ballot, isFound := entry.replica.FindUnreadableTail(version); isFound {
+			// A promise would fence a coordinator that can decide the tail, for one that cannot. The sender repeats its request.
+			if n.repairer.HasStalledTail(request.Allocation, coordinator.MinRecoveryDelay) {
+				n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot, ballot)
+			}
+			return &wire.PrepareReply{Status: wire.StatusNotReady}, false
+		}
 		reply := entry.replica.Prepare(request)
+		reply.OfferedFormat = entry.replica.GetOfferedFormat(n.catalog.GetClusterVersion())
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if reply.Promised == request.Ballot {
 			entry.holder.recordPromise(request, now)
@@ -86,7 +94,7 @@ func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt)
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
 		hadTail := entry.hasTail()
 		reply := entry.replica.Accept(request)
-		reply.Elapsed = now
+		reply.Elapsed, reply.OfferedFormat = now, entry.replica.GetOfferedFormat(n.catalog.GetClusterVersion())
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if hasOperations(reply) && !request.Recovery {
 			// The sender may be a node, which coordinates its clients' writes when there is no gateway.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // catalog implements host.Catalog.
@@ -26,6 +27,8 @@ func (c *catalog) GetGroups() (groups []*cluster.Group) {
 	slices.SortFunc(groups, func(a, b *cluster.Group) int { return cmp.Compare(a.ID, b.ID) })
 	return groups
 }
+
+func (c *catalog) GetClusterVersion() wire.Version { return c.control.GetMap().ClusterVersion }
 
 func (c *catalog) IsRemoved(id cluster.NodeID) bool { return c.control.GetMap().IsRemoved(id) }
 

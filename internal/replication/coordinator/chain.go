@@ -137,6 +137,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	}
 	absent := health.down | health.slow
 	batch := history.Batch{
+		Format:     t.upgrade.takeBatchFormat(),
 		Version:    t.head.Version + 1,
 		Parent:     t.head.Hash,
 		ID:         c.env.IDs.NewID(),

@@ -274,6 +274,7 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 		return
 	}
 	c.runs.current[slot] = reply.RunID
+	t.upgrade.recordOffer(slot, reply.OfferedFormat)
 	p.plan, p.planError = planRecovery(p.selectVotes())
 	if p.getAnswered().Count() >= cluster.WriteQuorum {
 		p.quorumAt = min(p.quorumAt, c.now)

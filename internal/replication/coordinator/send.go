@@ -79,6 +79,7 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		}
 		m.memberTime, m.repliedAt = reply.Elapsed, c.now
 		m.accepted = max(m.accepted, last)
+		t.upgrade.recordOffer(slot, reply.OfferedFormat)
 		for _, entry := range t.getUndecided() {
 			if index := entry.batch.Version - first; entry.batch.Version >= first && index < uint64(len(reply.Outcomes)) {
 				entry.recordOutcome(reply.Outcomes[index])

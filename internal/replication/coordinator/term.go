@@ -54,6 +54,7 @@ type term struct {
 	decisionTime time.Duration
 	clock        groupClock
 	evidence     baseEvidence
+	upgrade      formatUpgrade
 	// probed members owe the reply to a probe.
 	probed      cluster.SlotSet
 	lastProbeAt time.Duration

@@ -36,7 +36,7 @@ func (h *Head) Code(c *codec.Codec) {
 
 // Batch is one version of the history.
 type Batch struct {
-	// Format is set by Seal.
+	// Format is raised to BaseFormat by Seal.
 	Format  Format
 	Version uint64
 	Parent  Hash
@@ -109,7 +109,7 @@ type SealedBatch struct {
 func (b *SealedBatch) GetHead() Head { return Head{Version: b.Version, Hash: b.Hash} }
 
 // Seal encodes and hashes the batch, whose operations must be valid and have their inline blobs assigned.
-func (b *Batch) Seal() *SealedBatch { return b.sealInFormat(CurrentFormat) }
+func (b *Batch) Seal() *SealedBatch { return b.sealInFormat(max(b.Format, BaseFormat)) }
 
 func (b *Batch) sealInFormat(format Format) *SealedBatch {
 	const headerSize = 160
@@ -147,7 +147,7 @@ func (b *SealedBatch) validate() error {
 	if b.Version == 0 {
 		return errors.New("versions start at 1")
 	}
-	if b.Format != 0 && b.Format != CurrentFormat {
+	if b.Format != 0 && (b.Format < BaseFormat || b.Format > CurrentFormat) {
 		return fmt.Errorf("format is %d, and this release reads formats up to %d", b.Format, CurrentFormat)
 	}
 	if err := checkLimit("operation count", len(b.Operations), MaxBatchOperations); err != nil {

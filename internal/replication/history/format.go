@@ -10,12 +10,20 @@ import (
 // Format selects the rules by which a batch is applied. Formats 1 and 2 have the value 0.
 type Format = uint64
 
-// CurrentFormat is that of every new batch. An allocation's first such batch upgrades it.
-const CurrentFormat Format = 3
+const (
+	// BaseFormat is that of an ordinary new batch, which a client of every supported wire version can parse.
+	// The rules of State.Format apply to it.
+	BaseFormat Format = 3
+	// CurrentFormat is that of the batch which upgrades an allocation. It needs the cluster version with the same number.
+	CurrentFormat Format = 4
+)
 
 // isLegacy reports whether the batch is of format 1 or 2. Such a batch is still applied from a stored tail, and by a straggler.
 // Its results, keys and values must equal those that its release computed, because the digest covers them.
 func (a *applier) isLegacy() bool { return a.state.Format == 0 }
+
+// hasFormat reports whether the rules of format apply to the batch.
+func (a *applier) hasFormat(format Format) bool { return a.state.Format >= format }
 
 // convertLegacyFields sets the explicit fields for which a decoded batch of format 2 has other encodings.
 func (b *Batch) convertLegacyFields() {

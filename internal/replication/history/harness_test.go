@@ -44,7 +44,7 @@ func (r *testReplica) newOperation(changes ...Change) Operation {
 
 // sealBatch returns the child of parent, as a member would parse it.
 func (r *testReplica) sealBatch(parent Head, operations ...Operation) *SealedBatch {
-	batch := Batch{Version: parent.Version + 1, Parent: parent.Hash, ID: r.ids.NewID(), Time: r.time}
+	batch := Batch{Format: CurrentFormat, Version: parent.Version + 1, Parent: parent.Hash, ID: r.ids.NewID(), Time: r.time}
 	for _, operation := range operations {
 		operation.AssignInlineBlobs(r.ids.NewID)
 		require.LessOrEqual(r.t, len(codec.Encode(&operation)), operation.GetEncodedSize())

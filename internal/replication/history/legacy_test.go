@@ -14,7 +14,16 @@ import (
 // The file has four random histories, each batch with the digest that the format 2 release computed. It never changes.
 // A straggler or a stored tail applies such batches after the upgrade, and must not diverge from the other members.
 func TestBatchesOfFormat2KeepTheirDigests(t *testing.T) {
-	compressed, err := os.ReadFile("testdata/format-2-batches.txt.gz")
+	requireRecordedDigests(t, "testdata/format-2-batches.txt.gz", "isLegacy")
+}
+
+// During a rolling upgrade, members of both releases apply the same batches of format 3.
+func TestBatchesOfFormat3KeepTheirDigests(t *testing.T) {
+	requireRecordedDigests(t, "testdata/format-3-batches.txt.gz", "hasFormat(4)")
+}
+
+func requireRecordedDigests(t *testing.T, path, guard string) {
+	compressed, err := os.ReadFile(path)
 	require.NoError(t, err)
 	text, err := gzip.NewReader(bytes.NewReader(compressed))
 	require.NoError(t, err)
@@ -31,7 +40,7 @@ func TestBatchesOfFormat2KeepTheirDigests(t *testing.T) {
 			r = newTestReplica(t)
 		}
 		r.commitEffects(r.machine.Apply(r.store, r.state, batch))
-		require.Equal(t, expected, r.state.Digest, "line %d; a new rule needs the guard isLegacy: %+v", batchCount+1, batch.Operations)
+		require.Equal(t, expected, r.state.Digest, "line %d; a new rule needs the guard %s: %+v", batchCount+1, guard, batch.Operations)
 	}
 	require.Equal(t, 1600, batchCount)
 }

@@ -26,10 +26,17 @@ var localFields = []string{
 	"Histories[].OldestVersion", "FetchFragmentsReply.Payload", "Fragments[].Payload", "Ranges[].IsCommitted", "Batch.IsTimeVerified",
 }
 
+// firstVersions has the kinds that are newer than wire.MinVersion.
+var firstVersions = map[wire.Kind]wire.Version{}
+
+func listKinds(version wire.Version) []wire.Kind {
+	return slices.DeleteFunc(wire.ListKinds(), func(kind wire.Kind) bool { return firstVersions[kind] > version })
+}
+
 // listSamples returns one for each type of request and reply, and one for the content of ReadReply.Answer.
-func listSamples() (samples []*sample) {
+func listSamples(version wire.Version) (samples []*sample) {
 	var messages []codec.Value
-	for _, kind := range wire.ListKinds() {
+	for _, kind := range listKinds(version) {
 		messages = append(messages, wire.GetMessage(kind).NewRequest(), wire.GetMessage(kind).NewReply())
 	}
 	isListed := map[reflect.Type]bool{}
@@ -44,7 +51,7 @@ func listSamples() (samples []*sample) {
 
 func describeEncodings(version wire.Version) string {
 	var text strings.Builder
-	for _, kind := range wire.ListKinds() {
+	for _, kind := range listKinds(version) {
 		message := wire.GetMessage(kind)
 		fmt.Fprintf(&text, "kind %d %s: %T, %T, access %d\n", kind, message.Name, message.NewRequest(), message.NewReply(), message.Access)
 	}
@@ -58,7 +65,7 @@ func describeEncodings(version wire.Version) string {
 		encoded := codec.AppendVersion(nil, &wire.WriteReply{Attempt: wire.Attempt{Err: err}}, version)
 		fmt.Fprintf(&text, "error %q: %x\n", err, encoded[:len(encoded)-len(err.Error())-1])
 	}
-	for _, s := range listSamples() {
+	for _, s := range listSamples(version) {
 		fmt.Fprintf(&text, "\n%T %x\n", s.message, s.encode(version))
 		for _, field := range s.fields {
 			if description := s.describeField(field, version); description != "" {
@@ -95,7 +102,7 @@ func findFirstDifference(actual, expected []string) string {
 }
 
 func TestEveryFieldIsEncodedOrLocal(t *testing.T) {
-	for _, s := range listSamples() {
+	for _, s := range listSamples(wire.MaxVersion) {
 		for _, field := range s.fields {
 			isLocal := slices.ContainsFunc(localFields, func(suffix string) bool { return strings.HasSuffix(field.path, suffix) })
 			assert.Equal(t, isLocal, s.describeField(field, wire.MaxVersion) == "", "%s must be either encoded or in localFields", field.path)
@@ -105,7 +112,7 @@ func TestEveryFieldIsEncodedOrLocal(t *testing.T) {
 
 func TestSamplesDecode(t *testing.T) {
 	for version := wire.MinVersion; version <= wire.MaxVersion; version++ {
-		for _, s := range listSamples() {
+		for _, s := range listSamples(version) {
 			decoded := reflect.New(reflect.TypeOf(s.message).Elem()).Interface().(codec.Value)
 			require.NoError(t, codec.DecodeVersion(s.encode(version), decoded, version), "%T", decoded)
 			require.Equal(t, s.encode(version), codec.AppendVersion(nil, decoded, version), "%T", decoded)

@@ -11,7 +11,7 @@ type Version = codec.Version
 // MinVersion and MaxVersion are the range of versions that this build speaks.
 const (
 	MinVersion Version = 3
-	MaxVersion Version = 3
+	MaxVersion Version = 4
 )
 
 // Release is that of the first entry of CHANGELOG.md, or ends with "-dev" while that entry is "Unreleased".

@@ -94,6 +94,8 @@ type PrepareReply struct {
 	Tail        []BatchPayload
 	// HasUnreadable means that a nil fragment in Tail may be intact: its read has failed.
 	HasUnreadable bool
+	// OfferedFormat is set by the member's node, as in AcceptReply.
+	OfferedFormat history.Format
 }
 
 // Code implements codec.Value.
@@ -110,6 +112,9 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	r.Certificate.Code(c)
 	codec.Slice(c, &r.Tail, (*BatchPayload).Code)
 	c.Bool(&r.HasUnreadable)
+	if c.HasVersion(4) {
+		codec.Uint(c, &r.OfferedFormat)
+	}
 }
 
 // Accept appends consecutive batches. The first one names the parent.
@@ -184,6 +189,8 @@ type AcceptReply struct {
 	Elapsed time.Duration
 	// Outcomes has one element for each batch of an Accept.
 	Outcomes []history.Outcome
+	// OfferedFormat is the cluster version that the member's node has stored, if the member's history has a lower format, and otherwise 0.
+	OfferedFormat history.Format
 	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
 	NeedsMember bool
 }
@@ -200,6 +207,9 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 	r.RunID.Code(c)
 	codec.Int(c, &r.Elapsed)
 	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
+	if c.HasVersion(4) {
+		codec.Uint(c, &r.OfferedFormat)
+	}
 }
 
 // Commit announces a decision. It has no reply.

@@ -38,6 +38,8 @@ type Cluster struct {
 	DropRequest func(from *Process, to cluster.NodeID, request wire.Request) bool
 	// IsDisconnected, if set, selects the connections that fail.
 	IsDisconnected func(from *Process, to cluster.NodeID) bool
+	// ClusterVersions replaces wire.MaxVersion in the map of each node that it lists.
+	ClusterVersions map[cluster.NodeID]wire.Version
 	// RemovedNodes have left the cluster for good.
 	RemovedNodes []cluster.NodeID
 	// StalledNode, unless it is 0, is the node for which HasRepairStalled is true.

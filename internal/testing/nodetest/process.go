@@ -35,6 +35,8 @@ type Process struct {
 	OldestVersion uint64
 	// StaleGroup, if set, is what GetGroup returns in place of the current group.
 	StaleGroup *cluster.Group
+	// WireVersion, unless 0, replaces wire.MaxVersion on the connections that the process opens.
+	WireVersion wire.Version
 
 	isKilled, isPaused bool
 	// backlog holds the events that arrived during a pause.
@@ -100,7 +102,7 @@ func (p *Process) Call(to cluster.NodeID, _ wire.TrafficClass, request wire.Requ
 // Send implements wire.Transport.
 func (p *Process) Send(to cluster.NodeID, _ wire.TrafficClass, request wire.Request) {
 	if p.GetHealth(to) != wire.HealthDown {
-		p.deliver(to, request, &call{isFinished: true})
+		p.deliver(to, request, &call{sender: p, isFinished: true})
 	}
 }
 
@@ -110,7 +112,7 @@ func (p *Process) deliver(to cluster.NodeID, request wire.Request, call *call) {
 	if c.DropRequest != nil && c.DropRequest(p, to, request) {
 		return
 	}
-	target, kind, payload := c.Nodes[to].Node, request.GetKind(), codec.Encode(request)
+	target, kind, payload := c.Nodes[to].Node, request.GetKind(), codec.AppendVersion(nil, request, p.GetWireVersion())
 	receiver, now := c.Nodes[to], p.GetElapsed()
 	receiver.busyUntil = max(receiver.busyUntil, now) + c.ServiceTime
 	receiver.AfterFunc(receiver.busyUntil-now+networkDelay+c.ExtraLatency, func() { target.Handle(p, kind, payload, call) })
@@ -172,7 +174,12 @@ func (p *Process) ListAllocations(_ cluster.GroupID, done func([]cluster.Allocat
 }
 
 // GetWireVersion implements node.Sender.
-func (*Process) GetWireVersion() wire.Version { return wire.MaxVersion }
+func (p *Process) GetWireVersion() wire.Version { return cmp.Or(p.WireVersion, wire.MaxVersion) }
+
+// GetClusterVersion implements host.Catalog.
+func (p *Process) GetClusterVersion() wire.Version {
+	return cmp.Or(p.cluster.ClusterVersions[p.ID], wire.MaxVersion)
+}
 
 // IsNode implements node.Sender.
 func (p *Process) IsNode() bool { return p.ID != 0 }
@@ -208,8 +215,9 @@ type call struct {
 }
 
 func (c *call) Reply(reply codec.Value) {
-	encoded := codec.Encode(reply)
-	c.finish(func() error { return codec.Decode(encoded, c.reply) })
+	version := c.sender.GetWireVersion()
+	encoded := codec.AppendVersion(nil, reply, version)
+	c.finish(func() error { return codec.DecodeVersion(encoded, c.reply, version) })
 }
 
 func (c *call) Fail(err error) { c.finish(func() error { return err }) }

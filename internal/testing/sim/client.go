@@ -22,6 +22,7 @@ type client struct {
 
 func (s *simulation) newClient(model *allocationModel) *client {
 	p := s.newProcess(fmt.Sprintf("client%d", len(s.clients)))
+	p.isOldClient = s.upgrade.hasOldClients && len(s.clients)%2 == 0
 	c := &client{process: p, model: model, coordinator: coordinator.NewCoordinator(p.env, model.id, coordinator.Options{})}
 	s.clients = append(s.clients, c)
 	return c

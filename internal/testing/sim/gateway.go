@@ -81,7 +81,7 @@ func (s *simulation) newOrigin(model *allocationModel) *client {
 
 // serveForwardedRequest does what package forward does for an authorized peer.
 func (c *call) serveForwardedRequest(payload []byte) {
-	decoded, err := wire.DecodeRequest(c.kind, payload, wire.MaxVersion)
+	decoded, err := wire.DecodeRequest(c.kind, payload, c.sender.GetWireVersion())
 	if err != nil {
 		c.Fail(err)
 		return

@@ -141,7 +141,7 @@ func (c *call) sendRequest(request wire.Request) {
 		c.failAfterLoss()
 		return
 	}
-	payload := codec.Encode(request)
+	payload := codec.AppendVersion(nil, request, c.sender.GetWireVersion())
 	var summary string
 	if s.trace != nil {
 		summary = describeMessage(request, payload)
@@ -223,8 +223,8 @@ func (c *call) Reply(reply codec.Value) {
 		c.failAfterLoss()
 		return
 	}
-	payload := codec.Encode(reply)
-	if err := codec.Decode(payload, c.reply); err != nil {
+	payload := codec.AppendVersion(nil, reply, c.sender.GetWireVersion())
+	if err := codec.DecodeVersion(payload, c.reply, c.sender.GetWireVersion()); err != nil {
 		s.failf("%T of %s does not decode: %v", reply, c.server.name, err)
 	}
 	if s.trace != nil {

@@ -113,6 +113,7 @@ func (m *allocationModel) parseBatch(encoded []byte) *history.SealedBatch {
 		if batch, err = history.ParseBatch(encoded); err != nil {
 			m.sim.failf("Accept has an invalid batch: %v", err)
 		}
+		m.sim.checkBatchFormat(batch)
 		m.parsed[&encoded[0]], m.batches[batch.Hash] = batch, batch
 	}
 	return batch
@@ -138,6 +139,7 @@ func (m *allocationModel) extendChain(ballot cluster.Ballot, head history.Head) 
 func (s *simulation) observeReply(c *call, reply codec.Value) {
 	switch m := reply.(type) {
 	case *wire.PrepareReply:
+		c.checkTailFormat(m)
 		if m.Status == wire.StatusOK && c.sender.isReadOnly {
 			s.failf("%s, which has no write grant, raised the promise of %s", c.sender.name, c.server.name)
 		}

@@ -34,7 +34,7 @@ type process struct {
 	groups                        []*cluster.Group
 	cachedRunIDs                  map[cluster.NodeID]cluster.RunID
 	isMapFrozen, isRefreshPending bool
-	isReadOnly                    bool
+	isReadOnly, isOldClient       bool
 	wallOffset                    time.Duration
 
 	// ballots has that of the last Prepare for each allocation, by serial.

@@ -33,6 +33,7 @@ type simulation struct {
 	// eventCount orders the events of all processes.
 	eventCount    int
 	profile       profile
+	upgrade       upgrade
 	timeouts      gc.Timeouts
 	scrubInterval time.Duration
 	// snapshotRate is the argument of drawChance for operations and queries that use snapshots.
@@ -82,6 +83,7 @@ func Run(seed uint64, groupCount int, coverage *Coverage, trace io.Writer) error
 // runSimulation is Run for any schedule.
 func runSimulation(seed uint64, coverage *Coverage, trace io.Writer, runSchedule func(*simulation)) (err error) {
 	s := &simulation{clock: virtualtime.NewClock(), random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), trace: trace, coverage: coverage}
+	s.upgrade = planUpgrade(seed)
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:

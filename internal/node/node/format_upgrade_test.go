@@ -1,0 +1,81 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
+)
+
+// setInformedCount lets only the first count nodes know wire.MaxVersion as the cluster version.
+func setInformedCount(c *nodetest.Cluster, count int) {
+	c.ClusterVersions = map[cluster.NodeID]wire.Version{}
+	for id := count + 1; id <= cluster.MemberCount; id++ {
+		c.ClusterVersions[cluster.NodeID(id)] = wire.MinVersion
+	}
+}
+
+func readFormat(client *nodetest.Client) history.Format {
+	return client.Read(history.Query{Kind: history.QueryState}).Answer.State.Format
+}
+
+func TestOneBatchUpgradesOnceSevenMembersKnowTheClusterVersion(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	setInformedCount(c, cluster.WriteQuorum-1)
+	client := c.NewClient(c.CreateAllocation())
+	putFiles := func(writer *nodetest.Client) {
+		for _, content := range []string{"a", "b", "c"} {
+			writer.Put("file", content)
+		}
+	}
+	putFiles(client)
+	require.Equal(t, history.BaseFormat, readFormat(client))
+
+	// The client keeps its ballot, so only the replies to Accept can tell it.
+	setInformedCount(c, cluster.WriteQuorum)
+	putFiles(client)
+	require.Equal(t, history.CurrentFormat, readFormat(client))
+	setInformedCount(c, cluster.MemberCount)
+	putFiles(c.NewClient(client.Allocation))
+	formatCounts := map[history.Format]int{}
+	for _, entry := range client.Read(history.Query{Kind: history.QueryLog}).Answer.Log {
+		formatCounts[entry.Batch.Format]++
+	}
+	require.Equal(t, map[history.Format]int{history.BaseFormat: 8, history.CurrentFormat: 1}, formatCounts)
+
+	created := c.NewClient(c.CreateAllocation())
+	created.Put("file", "a")
+	require.Equal(t, history.CurrentFormat, readFormat(created))
+}
+
+func TestClientOfThePreviousReleaseWritesBehindAnAbandonedUpgrade(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	allocation := c.CreateAllocation()
+	upgrader, previous := c.NewClient(allocation), c.NewClient(allocation)
+	previous.WireVersion = wire.MinVersion
+	previous.Put("file", "before")
+	require.Equal(t, history.BaseFormat, readFormat(previous))
+	c.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
+		return from == upgrader.Process && request.GetKind() == wire.KindCommit
+	}
+	upgrader.Put("upgrade", "acknowledged")
+	upgrader.Kill()
+
+	var reply wire.PrepareReply
+	ballot := cluster.Ballot{Epoch: 1, Counter: wire.GetClockCounter(previous.Environment.Clock) + 1}
+	require.NoError(t, previous.CallNode(1, &wire.Prepare{Allocation: allocation, Ballot: ballot}, &reply))
+	require.Equal(t, wire.StatusNotReady, reply.Status)
+	require.Empty(t, reply.Tail)
+
+	start := c.Clock.GetElapsed()
+	previous.Put("other", "after")
+	require.Less(t, c.Clock.GetElapsed()-start, time.Second)
+	require.Equal(t, "acknowledged", previous.Get("upgrade"))
+	require.Equal(t, history.CurrentFormat, readFormat(previous))
+	c.RequireConverged(time.Minute)
+}
