@@ -224,7 +224,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The first write to a paused home replaced a later save](first-write-to-a-paused-home.md)
 - [A node that had left erased a batch that the members had lost](lost-tail-was-released.md)
 - [A repeated copy forgot the conflict of its first attempt](repeated-copy-forgot-conflict.md)
-- [The result of a repetition expires with its first attempt](repetition-result-expires-early.md)
+- [The result of a repetition expired with its first attempt](repetition-result-expires-early.md)
 - [A new kind of change was permitted to users by default](rights-were-a-deny-list.md)
 - [An edit could not replace a lost range](edit-of-lost-range.md)
 - [Small files were stored in data groups](small-files-in-data-groups.md)

@@ -14,4 +14,4 @@ The authors and testers of the fixes to the format 3 release, all models, report
 | Upgrade | A new process can send an undated write to a home of the release, which can miss a conflict |
 | S3 | A deletion in the first second of an interrupted attempt gives its repetition at another gateway no conflict |
 | Working copies | `get -r --delete` leaves a directory that had no marker, and the next `put -r` stores it |
-| Pruning | A renamed file on 6 or 7 members does not protect the versions of its former path once the rename has expired. The release of spread content still rests on one member's list, after its check for absent keys |
+| Pruning | The release of spread content still rests on one member's list, after its check for absent keys |

@@ -6,20 +6,24 @@ Status: current
 
 **Cause.** Kept files are indexed by path, and a path without a file counted as deleted. If the rename preceded the expiry, the prune did not keep the version at all.
 
-**Fix.** The collector follows the renames in the batch records, and judges a path's earlier versions by the file at the target. Before a prune that may keep files, it looks for renamed paths with earlier versions.
-If fewer than six members confirm the moved file, the horizon stops before them. `--lost-file-timeout` ends that wait too.
+**First fix, withdrawn.** Without a new format, the collector could only stop the horizon before the earlier versions of a renamed file with fewer than six holders. An independent test, by a model, found that it lost track of a file that was renamed twice
+(`prune_second_rename_releases_readable_version`), that lost files waited for their timeouts in turn (`prune_lost_file_timeout_is_serial_after_rename`), and that one such file stopped all pruning of its allocation (`prune_renamed_lost_file_stops_all_pruning`).
+A file with 6 or 7 holders was unprotected, and so was one that was renamed between the check and the prune.
+
+**Fix.** From [format 4](../format-4.md), the prune itself keeps those versions. When it passes the rename, it also keeps the source's last file, which has the same extents as the target.
+The collector judges the path by that *moved file*, and releases it once only moved files refer to its blobs, which means that the file was deleted or replaced. Before the horizon passes the rename, it follows the batch records to the target.
 
 | Other option | Why not |
 |---|---|
-| The prune keeps the files of a renamed path, and records the target | It is exact, and stops no horizon. But it changes the result of a batch, and so needs a format. |
-| Stop the horizon below 8 holders, as for kept files | With three members down, each save by rename through a reused temporary name would stop all pruning. |
+| Record the target, and update it at each later rename | It needs a reverse index, and a rule for renames that exchange paths. The reference counts already follow the content. |
+| The collector names the paths to keep | A rename between its check and the prune escapes, and earlier clients cannot decode a new field in the log. |
+| Keep every expired file, and let the collector release those of deleted paths | Each deletion would first take space on full members. |
+| Compare a blob's references with 1 | Two former paths of one file would keep each other for good. So a key counts the references of moved files. |
 | Refuse the rename of a lost file | It costs each rename a confirmation, and the loss can follow the rename. |
 
-An independent test of this fix, by a model, found two defects in it. A file that was renamed twice was lost from view if another took the intermediate name, and `prune_lost_file_timeout_is_serial_after_rename` showed one timeout for each lost file in turn.
-The collector now follows the next change of each target, and the lost files of one check share a timeout. Its `prune_renamed_lost_file_stops_all_pruning` is the cost below, and is [a known issue](../../docs/known-issues.md) until a format allows the first option.
+**What remains.** Until the cluster version is 4, a rename that expires counts as a deletion, as in the format 3 release. A version that only a deleted snapshot has kept is released if the rename has already expired.
 
-**What remains.** A moved file with 6 or 7 holders does not protect the versions at its former path once the rename has expired. Neither does one that is renamed within the second between the check and its prune, nor does it protect a version that only a deleted snapshot has kept.
+**Tests.** Those of `internal/node/gc/moved_files_test.go`, and the mutants `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file` and `moved-files-keep-each-other`.
 
-**Tests.** `TestRenameOfALostFileReleasesNoEarlierVersion`, `TestRenamedLostFileBlocksUntilTheTimeout`, `TestRenamedLostFileIsFollowedThroughAReusedName`, `TestRenamedLostFilesShareOneTimeout`, `TestRenameOfAReadableFileDelaysNoPrune`, and the mutant `rename-counts-as-deletion`.
-
-**Cost.** While a renamed file with earlier versions is lost, no later version of its allocation is pruned, and the status names the path. A spread allocation, or one with fewer than 8 complete members, reads each batch record once more before its prune.
+**Cost.** In a spread allocation, or with fewer than 8 complete members, a prune makes one range scan for each file of a path that no longer exists. With three members down, the overwritten versions of a renamed file stay, like those of any other.
+A copy or a snapshot of a lost file keeps them too.

@@ -8,7 +8,18 @@ var _ = registerMutants([]mutant{
 	{"rename-counts-as-deletion", renamedLostFileTest, []edit{
 		{"replication/history/kept_files.go", "finder.findSuccessor(path)", "decodeFile(finder.reader.Get(keys.makeFileKey(path)))"},
 	}},
-	{"horizon-passes-renamed-lost-file", renamedLostFileTest, []edit{{"node/gc/moved_files.go", "!change.Prune.KeepsReplaced", "true"}}},
+	{"prune-releases-versions-of-renamed-file", renamedLostFileTest, []edit{
+		{"replication/history/prune.go", "!a.keepAtAbsentPath(path, version)", "true"},
+	}},
+	{"prune-releases-moved-file", renamedLostFileTest, []edit{
+		{"replication/history/moved_files.go", "return a.keepMovedFile(path, version)", "return false"},
+	}},
+	{"moved-files-keep-each-other", "internal/node/gc.TestDeletionReleasesEachFormerPathOfALostFile", []edit{
+		{"replication/history/moved_files.go", "record.referenceCount <= ignoredCount", "record.referenceCount <= min(ignoredCount, 1)"},
+	}},
+	{"request-expires-with-first-attempt", "internal/replication/history.TestResultOfARepetitionOutlastsItsCanceledAttempt", []edit{
+		{"replication/history/summaries.go", "return record.version > version", "return false"},
+	}},
 	{"lost-tail-is-released", "internal/node/repair.TestTentativeBatchOfAnotherLineageIsKept", []edit{
 		{"node/rebuild/release_tail.go", "restartCount <= toleratedOldDiskCount", "true"},
 	}},

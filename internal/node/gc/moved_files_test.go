@@ -76,10 +76,53 @@ func TestRenamedLostFilesShareOneTimeout(t *testing.T) {
 	f.requireFragmentCount(62*time.Minute, 3)
 }
 
-func TestKnownBugRenamedLostFileStopsThePruningOfOtherFiles(t *testing.T) {
+func TestRenamedLostFileStopsNoPruningOfOtherFiles(t *testing.T) {
 	f := newFixture(t, time.Second)
-	f.renameLostFile(0)
+	version := f.renameLostFile(0)
 	f.overwriteFile("other", 3)
-	f.requireFragmentCount(5*time.Minute, 5)
-	t.Skip("known bug: the horizon stays before the earlier versions of a renamed lost file, so no later version is pruned")
+	f.requireFragmentCount(5*time.Minute, 3)
+	f.requireEarlierContent("shots/scene", version, "old")
+}
+
+func TestRenamedFileOnSevenMembersProtectsItsEarlierVersion(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("draft", "old")
+	version := f.getState().Head.Version
+	f.KillNodes(8, 9, 10)
+	f.client.Put("draft", "new")
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+	f.requireFragmentCount(5*time.Minute, 2)
+	f.requireEarlierContent("draft", version, "old")
+
+	f.RestartNodes(8, 9, 10)
+	f.requireFragmentCount(5*time.Minute, 1)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
+// The two former paths keep the same content, and must not count each other as its remaining reference.
+func TestDeletionReleasesEachFormerPathOfALostFile(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.overwriteFile("first", 2)
+	f.client.Put("second", "replaced")
+	f.loseFile("first")
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "first", Path: "second"})
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "second", Path: "third"})
+	f.requireFragmentCount(5*time.Minute, 3)
+	require.EqualValues(t, 4, f.getState().KeptFileCount)
+
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "third", Path: "fourth"})
+	f.requireFragmentCount(5*time.Minute, 3)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "fourth"})
+	f.requireFragmentCount(2*time.Minute, 0)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
+func TestDeletionOfACopyOfALostFileReleasesItsEarlierVersions(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("original", "content")
+	f.client.Put("copy", "replaced")
+	f.applyChange(history.Change{Kind: history.ChangeCopy, Source: "original", Path: "copy"})
+	f.loseFile("original")
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "copy"})
+	f.requireFragmentCount(2*time.Minute, 1)
 }

@@ -80,17 +80,10 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 				return
 			}
 			c.checkMembers(group, t, request, func(replies []*wire.CheckPruneReply, err error) {
-				if err != nil {
-					done(err)
-					return
+				if err == nil {
+					c.permitPrune(allocation, t, c.makePrune(t, request, replies))
 				}
-				change := c.makePrune(t, request, replies)
-				c.limitToReadableMoves(allocation, t, &change, func(err error) {
-					if err == nil {
-						c.permitPrune(allocation, t, change)
-					}
-					done(err)
-				})
+				done(err)
 			})
 		})
 	}

@@ -46,8 +46,6 @@ type tracker struct {
 	keptUptime time.Duration
 	// incoming is the committed version of the group's incoming node, and when it was first seen.
 	incoming observation
-	// lostMove is the last history.MovedPath.Version with a lost successor, and when it was first seen.
-	lostMove observation
 	// awaitedVersion is that of the last prune, until this member has committed it.
 	awaitedVersion uint64
 }

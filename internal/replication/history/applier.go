@@ -25,6 +25,8 @@ type applier struct {
 	newTombstoneCount int
 	// lastWriters maps each path that the batch changed to the index of the last operation that did.
 	lastWriters map[string]int
+	// successors caches the renames of the batches that a prune passes. It is nil until its first use.
+	successors *successorFinder
 	revertible
 	// record and digestBuffer are here to save their allocations.
 	record       Record

@@ -75,6 +75,9 @@ func (a *applier) releaseKeptFiles(paths []string, lastVersion uint64, workLimit
 			paths = paths[1:]
 			continue
 		}
+		if a.hasFormat(4) && bytes.Equal(a.effects.Writes.Get(key), movedValue) {
+			a.countMovedReferences(paths[0], parseSupersedingVersion(key), -1)
+		}
 		a.releaseOldFile(paths[0], parseSupersedingVersion(key))
 		a.setValue(key, nil)
 		a.state.KeptFileCount--

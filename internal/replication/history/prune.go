@@ -49,6 +49,7 @@ func (a *applier) indexSupersededPaths(record *Record) {
 func (a *applier) applyPrune(change *Change) Status {
 	closeIterators := a.shareIterators()
 	defer closeIterators()
+	a.successors = nil
 	state := &a.state
 	if !a.isLegacy() && state.LastDeleteVersion > 0 {
 		defer a.sweepTombstones()
@@ -105,9 +106,17 @@ func (a *applier) pruneChunk(encoded []byte, options *PruneOptions) {
 func (a *applier) expireOldFile(path string, version uint64, options *PruneOptions) {
 	if options.KeepsReplaced && a.getValue(a.keys.makeFileKey(path)) != nil {
 		a.keepFile(path, version)
-	} else {
+	} else if !options.KeepsReplaced || !a.hasFormat(4) || !a.keepAtAbsentPath(path, version) {
 		a.releaseOldFile(path, version)
 	}
+}
+
+func (a *applier) mustGetOldFile(path string, version uint64) *File {
+	file := decodeFile(a.getValue(a.keys.makeOldFileKey(path, version)))
+	if file == nil {
+		a.failForAbsentKey("a file that version %d superseded", version)
+	}
+	return file
 }
 
 // failForAbsentKey panics. subjectFormat has a verb for version.
@@ -117,17 +126,13 @@ func (a *applier) failForAbsentKey(subjectFormat string, version uint64) {
 
 // releaseOldFile releases the file that version superseded at path, unless a snapshot needs it.
 func (a *applier) releaseOldFile(path string, version uint64) {
-	key := a.keys.makeOldFileKey(path, version)
-	file := decodeFile(a.getValue(key))
-	if file == nil {
-		a.failForAbsentKey("a file that version %d superseded", version)
-	}
+	file := a.mustGetOldFile(path, version)
 	if a.pinFile(path, version, file) {
 		return
 	}
 	a.releaseExtents(file.Extents)
 	a.countRetainedBytes(-file.Size)
-	a.setValue(key, nil)
+	a.setValue(a.keys.makeOldFileKey(path, version), nil)
 	a.keepTombstone(path, version)
 }
 

@@ -52,15 +52,17 @@ func TestRepetitionGetsTheFirstResultAlsoAfterAPrune(t *testing.T) {
 	require.Zero(t, r.countRequestKeys())
 }
 
-func TestKnownBugResultOfARepetitionExpiresWithItsFirstAttempt(t *testing.T) {
+func TestResultOfARepetitionOutlastsItsCanceledAttempt(t *testing.T) {
 	r := newTestReplica(t)
 	require.Equal(t, StatusCanceled, r.commitOperation(r.newAttempt(1, 1, cancellation)).Status)
 	r.time += int64(ResultLifetime / 2)
 	require.Equal(t, StatusOK, r.commitOperation(r.newAttempt(1, 2, makePut("a", "draft"))).Status)
 	r.time += int64(ResultLifetime/2) + 1
 	r.pruneAllRecords()
-	require.False(t, r.commitOperation(r.newAttempt(1, 3, makePut("a", "draft"))).IsRepetition, "the bug no longer shows")
-	t.Skip("known bug: the expiry of a canceled attempt deletes the key of a later one, so a further repetition is applied again")
+	require.True(t, r.commitOperation(r.newAttempt(1, 3, makePut("a", "draft"))).IsRepetition)
+	r.time += int64(ResultLifetime)
+	r.pruneAllRecords()
+	require.Nil(t, r.store.Get(keyBuilder{testAllocation}.makeRequestKey(r.newAttempt(1, 4, cancellation).Request.ID)))
 }
 
 func TestRepetitionKeepsAConflictUnlessOnlyItsAttemptWasChecked(t *testing.T) {

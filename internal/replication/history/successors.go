@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"strings"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -8,10 +9,7 @@ import (
 )
 
 // The successor of a path's earlier versions is its current file, or else the one to which renames have moved its last file.
-// A rename can be followed only until the horizon passes it, which releases that last file.
-
-// maxMovedPathWork bounds the versions and paths that one call of ListMovedPaths visits. It visits at least one version.
-const maxMovedPathWork = 4096
+// A rename is followed until the horizon passes it. From then on, the moved file of moved_files.go replaces its target.
 
 // successorFinder decodes each batch once.
 type successorFinder struct {
@@ -34,8 +32,14 @@ func (f *successorFinder) findSuccessor(path string) *File {
 		if file := decodeFile(f.reader.Get(f.keys.makeFileKey(path))); file != nil {
 			return file
 		}
-		_, version := f.countOldFiles(path)
+		version := f.findLastChange(path)
 		if version <= movedVersion {
+			return nil
+		}
+		if bytes.Equal(f.reader.Get(f.keys.makeKeptKey(path, version)), movedValue) {
+			if file := decodeFile(f.reader.Get(f.keys.makeOldFileKey(path, version))); isReferencedElsewhere(f.reader, f.keys, file, true) {
+				return file
+			}
 			return nil
 		}
 		path, movedVersion = f.applyRenames(path, version), version
@@ -58,12 +62,12 @@ func (f *successorFinder) findNextRename(path string, movedVersion uint64) (targ
 	return target, version
 }
 
-// countOldFiles also returns the version that superseded the last of them.
-func (f *successorFinder) countOldFiles(path string) (count int, lastVersion uint64) {
+// findLastChange returns the version that superseded the last stored file of path, or 0.
+func (f *successorFinder) findLastChange(path string) (lastVersion uint64) {
 	for key := range kv.ScanRange(f.reader, f.keys.makeOldFileKey(path, 0), f.keys.makeOldFileKey(path, latestVersion)) {
-		count, lastVersion = count+1, parseSupersedingVersion(key)
+		lastVersion = parseSupersedingVersion(key)
 	}
-	return count, lastVersion
+	return lastVersion
 }
 
 // applyRenames returns the path to which the batch at version has moved the file at path.
@@ -96,56 +100,4 @@ func (f *successorFinder) loadRenames(version uint64) (renames []Change) {
 		}
 	}
 	return renames
-}
-
-// listSupersededPaths returns the paths whose files the batch at version has superseded.
-func (f *successorFinder) listSupersededPaths(version uint64) (paths []string) {
-	record, isFound := LoadRecord(f.reader, f.keys.allocation, version)
-	if !isFound {
-		return nil
-	}
-	chunks := [][]byte{record.firstChunk}
-	for index := range record.extraChunkCount {
-		chunks = append(chunks, f.reader.Get(f.keys.makeChunkKey(version, index)))
-	}
-	for _, encoded := range chunks {
-		if encoded != nil {
-			var chunk pathChunk
-			decodeStored(encoded, &chunk)
-			paths = append(paths, chunk...)
-		}
-	}
-	return paths
-}
-
-// MovedPath is a path without a file, whose last one was renamed, and which has earlier versions besides that one.
-type MovedPath struct {
-	Path string
-	// Version is the lowest at which a prune would release one of those, or lose track of Successor.
-	Version   uint64
-	Successor *File
-}
-
-// ListMovedPaths returns the moved paths of the versions from horizon+1 to checkedVersion, in that order. checkedVersion is at most target.
-func ListMovedPaths(reader kv.Reader, allocation cluster.AllocationID, horizon, target uint64) (moved []MovedPath, checkedVersion uint64) {
-	finder, isVisited := newSuccessorFinder(reader, allocation), map[string]bool{}
-	for version := horizon + 1; version <= target; version++ {
-		if int(version-horizon)+len(isVisited) > maxMovedPathWork {
-			return moved, version - 1
-		}
-		for _, path := range finder.listSupersededPaths(version) {
-			if isVisited[path] {
-				continue
-			}
-			if isVisited[path] = true; reader.Get(finder.keys.makeFileKey(path)) != nil {
-				continue
-			}
-			if count, _ := finder.countOldFiles(path); count > 1 {
-				if successor := finder.findSuccessor(path); successor != nil {
-					moved = append(moved, MovedPath{Path: path, Version: version, Successor: successor})
-				}
-			}
-		}
-	}
-	return moved, target
 }

@@ -100,7 +100,7 @@ func (a *applier) summarizeRecord() {
 	summary, size := mustLoadSummary(a.effects.Writes, a.keys, &a.state, version)
 	a.work += keyWork + size
 	if a.state.SummaryCount == 0 && a.hasExpired(&summary) {
-		a.deleteRequests(&summary)
+		a.deleteRequests(version, &summary)
 		return
 	}
 	a.setValue(a.keys.makeSummaryKey(version), codec.Encode(&summary))
@@ -122,21 +122,35 @@ func (a *applier) expireSummaries() {
 			return
 		}
 		a.work += keyWork + size
-		a.deleteRequests(&summary)
+		a.deleteRequests(version, &summary)
 		a.setValue(a.keys.makeSummaryKey(version), nil)
 		state.SummaryCount--
 		state.SummarizedResultCount -= summary.countResults()
 	}
 }
 
-// deleteRequests reads no request's key, which would be a random read of old data.
-func (a *applier) deleteRequests(summary *batchSummary) {
+// deleteRequests follows the expiry of the summary of version.
+func (a *applier) deleteRequests(version uint64, summary *batchSummary) {
 	for index := range summary.operations {
 		operation := &summary.operations[index]
 		status := operation.result.Status
 		mayBeRecorded := status == StatusOK || status == StatusConflict || status == StatusCanceled
-		if mayBeRecorded && !operation.requestID.IsZero() && !operation.result.Duplicate {
-			a.setValue(a.keys.makeRequestKey(operation.requestID), nil)
+		if !mayBeRecorded || operation.requestID.IsZero() || operation.result.Duplicate {
+			continue
+		}
+		// No attempt is applied after a successful one, which saves the random read of an old key in the common case.
+		key := a.keys.makeRequestKey(operation.requestID)
+		if status == StatusOK || !a.hasFormat(4) || !a.hasLaterAttempt(key, version) {
+			a.setValue(key, nil)
 		}
 	}
+}
+
+// hasLaterAttempt reports whether the key of a request names a batch above version.
+func (a *applier) hasLaterAttempt(key []byte, version uint64) bool {
+	var record requestRecord
+	if value := a.getValue(key); value != nil {
+		decodeStored(value, &record)
+	}
+	return record.version > version
 }
