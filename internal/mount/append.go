@@ -55,14 +55,39 @@ func (f *fileSystem) bypassCacheForAppends(h *fileHandle, flags uint32, out *fus
 	h.hasDirectReads = h.hasDirectWrites
 }
 
-// locateWrite returns the offset in e of a write of size bytes. The caller holds the lock of n.
-func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, size int, isAppend bool) int64 {
+// appendCall is a system call with O_APPEND of which remainingBytes have not arrived yet. It is zero if none is known.
+type appendCall struct {
+	threadID                  uint32
+	callCount, remainingBytes uint64
+}
+
+// mayHaveRemainder reports whether the system call of an append through h may continue in another request.
+// The kernel holds the lock of the inode for the whole call, so no other write intervenes. The caller holds the lock of the node.
+func (f *fileSystem) mayHaveRemainder(h *fileHandle, in *fuse.WriteIn) bool {
+	size, pageSize := uint64(in.Size), uint64(os.Getpagesize())
+	call, callCount := h.appendCall, f.threads.getCallCount(in.Pid)
+	if call.threadID != in.Pid || call.callCount != callCount || call.remainingBytes < size {
+		call = appendCall{threadID: in.Pid, callCount: callCount}
+		// A direct request has a page for each buffer, however short that is.
+		if h.hasDirectWrites && size >= maxRequestSize/pageSize {
+			call.remainingBytes = readWriteLength(in.Pid)
+		}
+	}
+	if h.appendCall = (appendCall{}); call.remainingBytes >= size {
+		call.remainingBytes -= size
+		h.appendCall = call
+		return call.remainingBytes > 0
+	}
+	// The kernel splits any write at the size of a request.
+	return size > maxRequestSize-pageSize || (!h.hasDirectWrites && (in.Offset+size)%pageSize == 0)
+}
+
+// locateWrite returns the offset in e of a write. The caller holds the lock of n.
+func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, isAppend bool) int64 {
 	if e.split = nil; !isAppend {
 		return int64(in.Offset)
 	}
-	// The kernel splits any write at the size of a request.
-	h, pageSize := f.getHandle(in.Fh), os.Getpagesize()
-	if size > maxRequestSize-pageSize || (!h.hasDirectWrites && (in.Offset+uint64(size))%uint64(pageSize) == 0) {
+	if h := f.getHandle(in.Fh); f.mayHaveRemainder(h, in) {
 		e.split = &splitWrite{h, f.threads.findProcess(&in.InHeader), in.Pid, f.threads.getCallCount(in.Pid)}
 	}
 	if int64(in.Offset) != e.size {
@@ -79,7 +104,8 @@ func (f *fileSystem) findSplitWrite(n *node, h *fileHandle, writer *process) *sp
 	}
 	split := n.edit.split
 	// A program may close its descriptor in another thread than that of its write.
-	if isOwnSave := h == split.handle && (writer == nil || *writer == split.writer); isOwnSave {
+	isOwnSave := h == split.handle && (writer == nil || *writer == split.writer)
+	if isOwnSave && split.handle.appendCall.remainingBytes == 0 {
 		return nil
 	}
 	if f.threads.getCallCount(split.threadID) != split.callCount {

@@ -150,6 +150,9 @@ func (f *fileSystem) fillAttributeReply(n *node, out *fuse.AttrOut) {
 
 func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+		if in.Flags()&fuse.FUSE_GETATTR_FH != 0 && n.fileType.IsRegular() {
+			n = f.getHandleNode(f.getHandle(in.Fh()))
+		}
 		defer f.fillAttributeReply(n, out)
 		return f.refreshIfExpired(ctx, n)
 	})
@@ -157,7 +160,8 @@ func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, ou
 
 func (f *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
-		defer f.fillAttributeReply(n, out)
+		// A truncation may move the user to a branch.
+		defer func() { f.fillAttributeReply(f.getUserNode(in.NodeId, in.Caller.Uid), out) }()
 		// No owner is stored, and each user of the mount counts as the owner.
 		userID, hasUser := in.GetUID()
 		groupID, hasGroup := in.GetGID()
@@ -166,7 +170,7 @@ func (f *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, ou
 		}
 		changes := attributeChanges{}
 		if size, hasSize := in.GetSize(); hasSize {
-			if err := f.truncateFile(ctx, n, in, int64(size)); err != nil {
+			if err := f.truncateFile(ctx, in, int64(size)); err != nil {
 				return err
 			}
 		} else if modTime, hasModTime := in.GetMTime(); hasModTime {

@@ -22,7 +22,8 @@ type cachedName struct {
 
 // getRemainingTimeout returns how much longer the entry of n may be used without a quorum read. The caller holds the mutex.
 func (n *node) getRemainingTimeout() time.Duration {
-	if n.fileType.IsRegular() && n.entry.readAt.Before(n.volume.lockedAt) {
+	// The kernel has one size for a trunk and its branches.
+	if n.trunk != nil || len(n.branches) > 0 || n.fileType.IsRegular() && n.entry.readAt.Before(n.volume.lockedAt) {
 		return 0
 	}
 	return n.entry.getRemainingTimeout()
@@ -45,7 +46,7 @@ func (v *volume) removeCachedNames(before time.Time) {
 // expireAttributes follows the grant of l through h. It makes the next stat of each other file that the holder can reach read its name.
 // It invalidates a name only if it is known to be outdated, because that also ends any bind mount on it.
 func (f *fileSystem) expireAttributes(ctx context.Context, h *fileHandle, l *ownedLock) error {
-	v, isOpenByName := h.node.volume, map[*node]bool{}
+	v, isOpenByName := f.getHandleNode(h).volume, map[*node]bool{}
 	var lockedAt time.Time
 	f.runLocked(func() {
 		lockedAt = time.Now()

@@ -62,7 +62,7 @@ func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, refused reopen
 		if err != nil {
 			return err
 		}
-		useIf(func() bool { return isCurrent || n.isUnlinked })
+		useIf(func() bool { return isCurrent || n.isUnlinked || n.isUnpublished() && n.edit != nil })
 	}
 	if !isUsed {
 		return errOutdatedNode

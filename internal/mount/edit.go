@@ -50,6 +50,8 @@ type edit struct {
 	editLocks
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated bool
+	// hasCachedPages means that the kernel has read the edit into its pages. Only the mutex guards it.
+	hasCachedPages bool
 	// isFenced means that a writer has lost a lock, so the edit is never saved. Only the mutex guards it.
 	isFenced bool
 	// writeFailure is the error of a write that the cluster or the cache disk refused. The edit is then incomplete, and is never saved.
@@ -93,40 +95,73 @@ func (f *fileSystem) beginEdit(n *node, saver process) {
 	}
 }
 
-// modifyFile applies a change through h to the edit of n.
-func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, change modification) error {
+// selectEdit gives the node of h the edit that takes change. The caller holds both locks of that node.
+// If h moves to a branch, the caller holds the lock of that too.
+func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinated bool) error {
+	n, previous := h.node, h.node.edit
+	isOverwrite := !change.isAppend && !isCoordinated && !n.isUnlinked
+	switch {
+	case h.isRefused:
+		return errConflict
+	case h.isFenced:
+		return engine.ErrLockLost
+	case h.hasLostAppends:
+		h.hasLostAppends = false
+		return syscall.EIO
+	case previous == nil:
+	case change.beginsSave && !previous.isAppend && n.hasOtherWriter(h.opener.userID):
+		// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
+		n.detachFromParent()
+		return errOutdatedNode
+	case isOverwrite && n.isEditedByOtherUser(h.opener.userID):
+		if h.isRefused = !f.separateUsers(h); h.isRefused {
+			go f.reportConflict(n.volume, n.getPath(), "")
+			return errConflict
+		}
+	case isOverwrite && previous.size == 0:
+		h.takeEmptyEdit()
+	}
+	if n = h.node; n.edit == nil {
+		f.beginEdit(n, h.opener)
+		isTruncated := isOverwrite && h.hasPendingTruncation && (previous != nil || h.isSuperseded)
+		if isTruncated {
+			n.edit.draft.Truncate(0)
+			n.edit.size = 0
+		}
+		// A change that is based on another user's unsaved bytes does not fit the stored version.
+		n.edit.isOutdated = previous != nil && h.readEdit == previous
+		// An invalidation makes the kernel ignore a concurrent reply with the size, so it must be rare.
+		if previous == nil && isTruncated || previous != nil && previous.hasCachedPages {
+			go f.invalidatePages(n)
+		}
+	}
+	// The pages of a mapping belong to the trunk, so they may have the other user's bytes.
+	if n.trunk != nil && change.writer == nil && !change.isOpening {
+		n.edit.isOutdated = true
+	}
+	h.hasPendingTruncation, h.readEdit = false, nil
+	return nil
+}
+
+// modifyFile applies a change through h to the edit of its node.
+func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modification) error {
 	f.bindHandle(h, change.getWriter(h))
-	if err := n.acquireLock(ctx); err != nil {
+	locked, err := f.acquireHandleNode(ctx, h)
+	if err != nil {
 		return err
 	}
-	defer n.releaseLock()
-	var err error
+	defer locked.releaseLock()
+	var n *node
 	var isCoordinated bool
 	f.runLocked(func() {
 		// The kernel writes the pages of a mapping through any handle.
 		isCoordinated = change.writer == nil && !change.isOpening || h.isCoordinated()
-		switch {
-		case h.isRefused:
-			err = errConflict
-		case h.isFenced:
-			err = engine.ErrLockLost
-		case h.hasLostAppends:
-			err, h.hasLostAppends = syscall.EIO, false
-		case n.edit == nil:
-			f.beginEdit(n, h.opener)
-		case change.beginsSave && !n.edit.isAppend && n.hasOtherWriter(h.opener.userID):
-			// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
-			n.detachFromParent()
-			err = errOutdatedNode
-		case !change.isAppend && !isCoordinated && n.isEditedByOtherUser(h.opener.userID):
-			// The handles of a node share its pages and its size, so this one cannot have an edit of its own.
-			err, h.isRefused = errConflict, true
-			go f.reportConflict(n.volume, n.getPath(), "")
-		case !change.isAppend && !isCoordinated && n.edit.owner != nil && n.edit.owner.opener.userID != h.opener.userID:
-			// The other user has only truncated the file. Its close must not publish a part of this user's save.
-			clear(n.edit.writers)
-		}
+		err = f.selectEdit(h, &change, isCoordinated)
+		n = h.node
 	})
+	if n != locked {
+		defer n.releaseLock()
+	}
 	if err != nil {
 		return err
 	}

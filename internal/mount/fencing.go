@@ -83,7 +83,7 @@ func (f *fileSystem) findLocks(v *volume, findProcess func() process) (locks []*
 
 // bindHandle adds the present locks of user to h, which can write. The caller holds no mutex.
 func (f *fileSystem) bindHandle(h *fileHandle, user process) {
-	v := h.node.volume
+	v := f.getHandleNode(h).volume
 	var grantCount uint64
 	var isBound bool
 	f.runLocked(func() {

@@ -21,6 +21,10 @@ type handleBase struct {
 	isSuperseded bool
 	// changedEdit is the last edit that the handle has changed.
 	changedEdit *edit
+	// hasPendingTruncation means that the handle has only truncated an edit which another user has then taken.
+	hasPendingTruncation bool
+	// readEdit is the last edit of another user that the handle has read.
+	readEdit *edit
 	// isRefused means that a change was refused because of another user's edit. So are all later ones, or the file would have a gap.
 	isRefused bool
 }
@@ -54,7 +58,7 @@ func (h *fileHandle) recordReadAccess() {
 
 func (h *fileHandle) recordRead() {
 	n := h.node
-	h.base, h.isUnread, h.isSuperseded = n.entry.stamp, false, false
+	h.base, h.isUnread, h.isSuperseded, h.hasPendingTruncation = n.entry.stamp, false, false, false
 	path := n.getPath()
 	if previous, isMoved := n.volume.findPreviousPath(path); isMoved {
 		n.volume.bases.recordMovedRead(previous, path, n.entry.stamp)
@@ -66,6 +70,12 @@ func (h *fileHandle) recordRead() {
 // So it counts for those of the same process, and for those that were opened or locked only to read.
 // The caller holds the mutex.
 func (n *node) recordPageRead(reader *fileHandle) {
+	if n.isEditedByOtherUser(reader.opener.userID) {
+		reader.readEdit = n.edit
+	}
+	if n.edit != nil && !reader.hasDirectReads {
+		n.edit.hasCachedPages = true
+	}
 	if n.edit != nil && n.edit.isOutdated {
 		return
 	}

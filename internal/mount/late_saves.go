@@ -47,7 +47,7 @@ func (f *fileSystem) waitForLateSavesOfLock(ctx context.Context, unlocked *node,
 		}
 	})
 	for h, deadline := range closed {
-		if h.node == unlocked {
+		if f.getHandleNode(h) == unlocked {
 			continue
 		}
 		var isOpen, isAbandoned bool
@@ -59,7 +59,7 @@ func (f *fileSystem) waitForLateSavesOfLock(ctx context.Context, unlocked *node,
 		if !isAbandoned {
 			continue
 		}
-		if err := runInBackground(ctx, func() error { f.finishEdit(h.node); return nil }); err != nil {
+		if err := runInBackground(ctx, func() error { f.finishEdit(f.getHandleNode(h)); return nil }); err != nil {
 			return err
 		}
 	}

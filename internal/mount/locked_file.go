@@ -112,7 +112,7 @@ func (f *fileSystem) shareSave(ctx context.Context, h *fileHandle) {
 	})
 	for l, locking := range lockHandles {
 		// The save has succeeded, so only the reads of the other nodes fail.
-		if f.refreshLockedNodes(ctx, locking, l, h.node) != nil {
+		if f.refreshLockedNodes(ctx, locking, l, f.getHandleNode(h)) != nil {
 			f.runLocked(func() { f.markUnrefreshed(locking, l, h.node.entry.stamp) })
 		}
 	}

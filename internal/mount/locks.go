@@ -153,7 +153,8 @@ func (f *fileSystem) SetLkw(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Sta
 }
 
 func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait time.Duration) fuse.Status {
-	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
+		n := f.getHandleNode(f.getHandle(in.Fh))
 		if n.volume.isSnapshot() {
 			return checkSnapshotLock(in)
 		}
@@ -283,17 +284,32 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 
 var wholeFile = history.LockRange{Last: engine.LastLockedByte}
 
-// releaseAllLocks runs when the mount stops, and spares other mounts the wait for the expiry.
+// listOwnLocks omits the former locks.
+func (f *fileSystem) listOwnLocks() (locks []*ownedLock) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, v := range f.volumes {
+		for _, l := range v.locks {
+			if !l.key.isFormer {
+				locks = append(locks, l)
+			}
+		}
+	}
+	return locks
+}
+
+// releaseAllLocks follows an unmount that has found all files closed, and spares other mounts the wait for the expiry.
 func (f *fileSystem) releaseAllLocks() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	var releases sync.WaitGroup
 	defer releases.Wait()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, v := range f.volumes {
-		for _, l := range v.locks {
-			releases.Go(func() { _ = l.ReleaseRange(ctx, wholeFile.First, wholeFile.Last) }) // After a failure it expires.
-		}
+	for _, l := range f.listOwnLocks() {
+		var recordPath string
+		f.runLocked(func() { recordPath = l.recordPath })
+		releases.Go(func() {
+			_ = l.ReleaseRange(ctx, wholeFile.First, wholeFile.Last) // After a failure it expires.
+			f.removeLockRecord(recordPath)
+		})
 	}
 }

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"strings"
@@ -38,6 +39,10 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		child, err := f.resolveName(ctx, parent, name, func(child *node) { f.fillEntry(child, out, child.fileType.IsDir()) })
 		if err == nil && child == nil {
 			return f.lookUpSnapshotDirectory(parent, name, out)
+		}
+		// Only the creation itself gets an errOutdatedNode that the kernel repeats, and its repetition finds the name.
+		if errors.Is(err, errOutdatedNode) && isCreatingName(header.Pid, name) {
+			return syscall.ENOENT
 		}
 		return err
 	})

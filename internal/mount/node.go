@@ -28,6 +28,9 @@ type node struct {
 	// edit is nil unless the file has unsaved changes.
 	edit    *edit
 	handles []*fileHandle
+	// trunk is nil unless the node is one of the branches of that node, which is the kernel's inode of its handles.
+	trunk    *node
+	branches []*node
 	// cachedAt is when the kernel was last permitted to use the file's name without a lookup, or zero after a later lookup.
 	cachedAt time.Time
 	// removalVersion is the last version in which this mount removed a name from the directory.

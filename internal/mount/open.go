@@ -19,13 +19,16 @@ import (
 
 // fileHandle is one open file description.
 type fileHandle struct {
-	node                   *node
 	opener                 process
 	isReadable, isWritable bool
 	readAhead              content.ReadAhead
+	// The lock of the node guards appendCall.
+	appendCall appendCall
 
 	// fileSystem.mutex guards the fields below.
 
+	// node changes only with its lock held too.
+	node *node
 	handleBase
 	hasWritten bool
 	flockType  uint32
@@ -61,13 +64,14 @@ func getAccessMask(flags uint32) (mask uint32) {
 }
 
 func (f *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
-		return f.openFile(ctx, n, &in.InHeader, in.Flags, out)
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
+		return f.openFile(ctx, &in.InHeader, in.Flags, out)
 	})
 }
 
-func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeader, flags uint32, out *fuse.OpenOut) error {
-	mask, opener := getAccessMask(flags), f.threads.findProcess(header)
+func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags uint32, out *fuse.OpenOut) error {
+	// A new handle begins at the kernel's node, also if its user has a branch.
+	n, mask, opener := f.getNode(header.NodeId), getAccessMask(flags), f.threads.findProcess(header)
 	if mask&fuse.W_OK != 0 {
 		if err := n.volume.checkWriteGrant(ctx); err != nil {
 			return err
@@ -94,8 +98,8 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		f.bindHandle(h, opener)
 	}
 	if err == nil && flags&syscall.O_TRUNC != 0 {
-		if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0), isOpening: true, beginsSave: !refused.isRepeatedBy(n)}); err != nil {
-			f.releaseHandle(n, out.Fh)
+		if err = f.modifyFile(ctx, h, modification{apply: truncateTo(0), isOpening: true, beginsSave: !refused.isRepeatedBy(n)}); err != nil {
+			f.releaseHandle(out.Fh)
 		}
 	}
 	if errors.Is(err, errOutdatedNode) && !refused.isRepeatedBy(n) {
@@ -120,6 +124,10 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
+	// The handle may have to move to a branch.
+	if h.isWritable && n.hasOtherWriter(opener.userID) && f.supportsDirectIO() {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
 	f.bypassCacheForAppends(h, flags, out)
 	return h
 }
@@ -130,6 +138,7 @@ func (f *fileSystem) removeHandle(n *node, id uint64) {
 	delete(f.fileHandles, id)
 	maps.DeleteFunc(n.volume.shownIDs, func(_ uint64, shown shownID) bool { return len(shown.node.handles) == 0 })
 	n.releaseSavedContent()
+	f.removeUnusedBranch(n)
 }
 
 // releaseSavedContent keeps the nodes that only the kernel's cache refers to small. The caller holds the mutex.
@@ -185,18 +194,20 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	f.releaseHandle(f.getNode(in.NodeId), in.Fh)
+	f.releaseHandle(in.Fh)
 }
 
 // releaseHandle saves what no close has saved, once the file has no writable handle.
-func (f *fileSystem) releaseHandle(n *node, id uint64) {
+func (f *fileSystem) releaseHandle(id uint64) {
 	h := f.getHandle(id)
+	n := f.getHandleNode(h)
 	defer f.runLocked(func() { delete(n.volume.lateSaves, h) })
 	if err := f.releaseLocks(f.lifetime, n, wholeFile, func(l *ownedLock) bool { return l.handle == h }); err != nil {
 		f.config.Logger.Warn("release of a lock failed", "path", f.describeNode(n), "error", err)
 	}
 	var isAbandoned bool
 	f.runLocked(func() {
+		n = h.node
 		f.removeHandle(n, id)
 		isAbandoned = n.isEditAbandoned()
 	})

@@ -17,16 +17,16 @@ func clipBuffer(buffer []byte, offset, fileSize int64) []byte {
 }
 
 func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) (err error) {
+	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) (err error) {
 		h := f.getHandle(in.Fh)
 		end := int64(in.Offset) + int64(in.Size)
-		if err := f.publishReadAppends(ctx, n, end); err != nil {
+		if err := f.publishReadAppends(ctx, f.getHandleNode(h), end); err != nil {
 			return err
 		}
 		if err := f.followAppends(ctx, h, end); err != nil {
 			return err
 		}
-		buffer, err = f.readFile(ctx, n, h, buffer[:in.Size], int64(in.Offset))
+		buffer, err = f.readFile(ctx, h, buffer[:in.Size], int64(in.Offset))
 		return err
 	})
 	if status != fuse.OK {
@@ -42,15 +42,16 @@ func (f *fileSystem) followAppends(ctx context.Context, h *fileHandle, end int64
 	if f.runLocked(func() { isPastEnd = h.hasDirectReads && end > h.node.getSize() }); !isPastEnd {
 		return nil
 	}
-	return f.refreshIfExpired(ctx, h.node)
+	return f.refreshIfExpired(ctx, f.getHandleNode(h))
 }
 
 // readFile returns the part of buffer that it has filled. Reads of a file without unsaved changes are concurrent.
-func (f *fileSystem) readFile(ctx context.Context, n *node, h *fileHandle, buffer []byte, offset int64) ([]byte, error) {
+func (f *fileSystem) readFile(ctx context.Context, h *fileHandle, buffer []byte, offset int64) ([]byte, error) {
 	for {
 		var version *content.Version
 		var hasEdit, isFenced, isUnrefreshed bool
 		f.runLocked(func() {
+			n := h.node
 			if version, hasEdit, isFenced, isUnrefreshed = n.entry.content, n.edit != nil, h.isFenced, h.isUnrefreshed; !isUnrefreshed {
 				n.recordPageRead(h)
 			}
@@ -66,7 +67,8 @@ func (f *fileSystem) readFile(ctx context.Context, n *node, h *fileHandle, buffe
 			h.readAhead.RecordRead(version, offset, int64(len(buffer)))
 			return buffer, version.ReadAt(ctx, buffer, offset)
 		}
-		if err := n.acquireLock(ctx); err != nil {
+		n, err := f.acquireHandleNode(ctx, h)
+		if err != nil {
 			return nil, err
 		}
 		if e := n.edit; e != nil {

@@ -59,7 +59,7 @@ func (f *fileSystem) serveRequest(
 ) fuse.Status {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	threadID, n := header.Pid, f.getNode(header.NodeId)
+	threadID, n := header.Pid, f.getUserNode(header.NodeId, header.Uid)
 	// A write may read its buffer from a mapping. Threads outside the mount's PID namespace all have ID 0.
 	if header.Opcode != readOpcode && header.Opcode != writeOpcode && threadID != 0 {
 		f.threads.updateThread(threadID, func(sender *thread) { sender.callCount++ })

@@ -58,20 +58,24 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 	config.Monitor.SetSource(f)
 	config.OnMounted()
 	config.Logger.Info("mounted", "directory", config.Directory, "cache_directory", config.CacheDirectory)
+	var areFilesClosed bool
 	select {
 	case <-isUnmounted:
-		f.forgetHandles(watch)
+		areFilesClosed = f.forgetHandles(watch)
 	case <-ctx.Done():
 		err = detachMount(config.Directory)
 		select {
 		case <-isUnmounted:
-			f.forgetHandles(watch)
+			areFilesClosed = f.forgetHandles(watch)
 		case <-time.After(closeTimeout):
 		}
 	}
 	err = errors.Join(err, f.finishEdits(ctx, cancel))
 	cancel()
-	f.releaseAllLocks()
+	// The lock of an open file stays, as after a crash, because its holder may continue through the next mount of the directory.
+	if areFilesClosed {
+		f.releaseAllLocks()
+	}
 	f.runLocked(func() {
 		for _, v := range f.volumes {
 			v.bases.closeLog()

@@ -15,24 +15,35 @@ import (
 
 // Flush runs at each close of a descriptor, also of a shell's or a child's copy. So it saves only for a process that has written.
 func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		var saveErr error
-		if h := f.getHandle(in.Fh); h.isWritable {
-			saveErr = f.saveFile(ctx, n, h, new(f.threads.findProcess(&in.InHeader)))
+		h := f.getHandle(in.Fh)
+		if h.isWritable {
+			saveErr = f.saveHandle(ctx, h, new(f.threads.findProcess(&in.InHeader)))
 			f.recordClose(h)
 			f.shareSave(ctx, h)
 		}
 		isOwned := func(l *ownedLock) bool { return l.key.isByteRange && l.key.owner == in.LockOwner }
-		return cmp.Or(saveErr, f.releaseLocks(ctx, n, wholeFile, isOwned))
+		return cmp.Or(saveErr, f.releaseLocks(ctx, f.getHandleNode(h), wholeFile, isOwned))
 	})
 }
 
 func (f *fileSystem) Fsync(interrupted <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		h := f.getHandle(in.Fh)
 		defer f.shareSave(ctx, h)
-		return f.saveFile(ctx, n, h, nil)
+		return f.saveHandle(ctx, h, nil)
 	})
+}
+
+// saveHandle is saveFile for the node of h.
+func (f *fileSystem) saveHandle(ctx context.Context, h *fileHandle, writer *process) error {
+	for {
+		n := f.getHandleNode(h)
+		if err := f.saveFile(ctx, n, h, writer); err != nil || f.getHandleNode(h) == n {
+			return err
+		}
+	}
 }
 
 // saveFile saves the edit of n, if it has one that writer has changed. A nil writer matches any edit.
@@ -44,6 +55,9 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 		defer f.mutex.Unlock()
 		if h != nil && h.isRefused {
 			failure = errConflict
+			return false
+		}
+		if h != nil && h.node != n {
 			return false
 		}
 		if h != nil && h.hasWritten {
@@ -79,6 +93,7 @@ func (f *fileSystem) finishEdit(n *node) {
 		return
 	}
 	defer n.releaseLock()
+	defer f.runLocked(func() { f.removeUnusedBranch(n) })
 	var isAbandoned bool
 	if f.runLocked(func() { isAbandoned = n.isEditAbandoned() }); !isAbandoned {
 		return

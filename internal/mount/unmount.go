@@ -44,9 +44,10 @@ func (w unmountWatch) waitForUnmount() (isUnmounted bool) {
 }
 
 // forgetHandles follows the end of the server. An unmount discards the releases that the kernel has queued, and with them their saves.
-func (f *fileSystem) forgetHandles(watch unmountWatch) {
-	if len(f.listEditedNodes()) == 0 || !watch.waitForUnmount() {
-		return
+// It returns false if programs may still have files open, or if nothing depends on that.
+func (f *fileSystem) forgetHandles(watch unmountWatch) (areFilesClosed bool) {
+	if len(f.listEditedNodes()) == 0 && len(f.listOwnLocks()) == 0 || !watch.waitForUnmount() {
+		return false
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -55,4 +56,5 @@ func (f *fileSystem) forgetHandles(watch unmountWatch) {
 			n.handles = nil
 		}
 	}
+	return true
 }

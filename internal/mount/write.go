@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,21 +20,28 @@ import (
 const maxSharedBytes = 1 << 31
 
 func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		h, change := f.getHandle(in.Fh), modification{}
 		// The pages of a mapping are written in any order, and by no process.
 		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 			change.writer, change.isAppend = new(f.threads.findProcess(&in.InHeader)), in.Flags&syscall.O_APPEND != 0
 		}
-		change.apply = func(ctx context.Context, e *edit) error {
-			offset := f.locateWrite(n, e, in, len(data), change.isAppend)
+		var hasRemainder bool
+		change.apply = func(ctx context.Context, e *edit) (err error) {
+			defer func() {
+				if err != nil {
+					h.appendCall = appendCall{}
+				}
+			}()
+			offset := f.locateWrite(h.node, e, in, change.isAppend)
+			hasRemainder = change.isAppend && h.appendCall.remainingBytes > 0
 			if offset > history.MaxFileSize-int64(len(data)) {
 				return syscall.EFBIG
 			}
 			if e.writeFailure != nil {
 				return e.writeFailure
 			}
-			err := f.checkQuota(ctx, h, offset+int64(len(data)))
+			err = f.checkQuota(ctx, h, offset+int64(len(data)))
 			// A refused append leaves no gap, so the earlier ones are still saved, and later ones may succeed.
 			if err != nil && e.isAppend && change.isAppend {
 				e.split = nil
@@ -50,10 +58,12 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			}
 			return err
 		}
-		if err := f.modifyFile(ctx, n, h, change); err != nil || !h.hasDirectWrites || change.writer == nil {
+		err := f.modifyFile(ctx, h, change)
+		if !h.hasDirectWrites || change.writer == nil {
 			return err
 		}
-		return f.finishDirectWrite(ctx, h, in)
+		// After an error, the call returns the length of its earlier requests, which must then be saved too.
+		return cmp.Or(err, f.finishDirectWrite(ctx, h, in, hasRemainder && err == nil))
 	})
 	if status != fuse.OK {
 		return 0, status
@@ -63,42 +73,44 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 }
 
 // finishDirectWrite does what the kernel does after a cached write.
-func (f *fileSystem) finishDirectWrite(ctx context.Context, h *fileHandle, in *fuse.WriteIn) error {
+func (f *fileSystem) finishDirectWrite(ctx context.Context, h *fileHandle, in *fuse.WriteIn, hasRemainder bool) error {
 	// Before Linux 6.19, the kernel drops the pages only before the write, so a concurrent read could restore their old content.
+	var n *node
 	var hasReader bool
 	if f.runLocked(func() {
-		hasReader = slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.isReadable })
+		n = h.node
+		hasReader = slices.ContainsFunc(n.handles, func(other *fileHandle) bool { return other.isReadable })
 	}); hasReader {
-		f.server.InodeNotify(h.node.id, int64(in.Offset), int64(in.Size))
+		f.server.InodeNotify(n.id, int64(in.Offset), int64(in.Size))
 	}
 	// RWF_DSYNC and RWF_SYNC set this flag for one write.
-	if in.Flags&syscall.O_DSYNC != 0 {
-		return f.saveFile(ctx, h.node, h, nil)
+	if in.Flags&syscall.O_DSYNC != 0 && !hasRemainder {
+		return f.saveHandle(ctx, h, nil)
 	}
 	return nil
 }
 
 // truncateFile saves at once for truncate(2), because no close follows.
-func (f *fileSystem) truncateFile(ctx context.Context, n *node, in *fuse.SetAttrIn, size int64) error {
+func (f *fileSystem) truncateFile(ctx context.Context, in *fuse.SetAttrIn, size int64) error {
 	if size > history.MaxFileSize {
 		return syscall.EFBIG
 	}
 	sender := f.threads.findProcess(&in.InHeader)
 	change := modification{apply: truncateTo(size), writer: &sender}
 	if id, hasHandle := in.GetFh(); hasHandle {
-		return f.modifyFile(ctx, n, f.getHandle(id), change)
+		return f.modifyFile(ctx, f.getHandle(id), change)
 	}
 	return f.runPathCall(&in.InHeader, func() error {
 		var opened fuse.OpenOut
-		if err := f.openFile(ctx, n, &in.InHeader, syscall.O_WRONLY, &opened); err != nil {
+		if err := f.openFile(ctx, &in.InHeader, syscall.O_WRONLY, &opened); err != nil {
 			return err
 		}
-		defer f.releaseHandle(n, opened.Fh)
+		defer f.releaseHandle(opened.Fh)
 		h := f.getHandle(opened.Fh)
-		if err := f.modifyFile(ctx, n, h, change); err != nil {
+		if err := f.modifyFile(ctx, h, change); err != nil {
 			return err
 		}
-		return f.saveFile(ctx, n, h, nil)
+		return f.saveHandle(ctx, h, nil)
 	})
 }
 
@@ -112,7 +124,7 @@ func (f *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn
 	case end > history.MaxFileSize:
 		return fuse.Status(syscall.EFBIG)
 	}
-	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		change := modification{writer: new(f.threads.findProcess(&in.InHeader)), apply: func(_ context.Context, e *edit) error {
 			if in.Mode&zeroingModes != 0 {
 				e.draft.PunchHole(start, end)
@@ -122,17 +134,18 @@ func (f *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn
 			}
 			return nil
 		}}
-		return f.modifyFile(ctx, n, f.getHandle(in.Fh), change)
+		return f.modifyFile(ctx, f.getHandle(in.Fh), change)
 	})
 }
 
 // CopyFileRange shares the content of one saved file with a file that was empty. After ENOTSUP, the kernel copies the bytes.
 func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedCount uint32, _ fuse.Status) {
-	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, source *node) error {
-		target, shared := f.getNode(in.NodeIdOut), sharedContent{source: source}
+	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
+		var shared sharedContent
 		var canShare bool
 		f.runLocked(func() {
-			shared.version, shared.sourceStamp = source.entry.content, source.entry.stamp
+			source, target := f.fileHandles[in.FhIn].node, f.fileHandles[in.FhOut].node
+			shared = sharedContent{version: source.entry.content, source: source, sourceStamp: source.entry.stamp}
 			source.recordPageRead(f.fileHandles[in.FhIn])
 			isEmpty := target.getSize() == 0 || (target.edit != nil && target.edit.shared.sourceStamp == shared.sourceStamp)
 			canShare = isEmpty && source.volume == target.volume && source.edit == nil && source.entry.size > erasure.InlineLimit
@@ -159,7 +172,7 @@ func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFil
 			return nil
 		}}
 		copiedCount = uint32(length)
-		return f.modifyFile(ctx, target, f.getHandle(in.FhOut), change)
+		return f.modifyFile(ctx, f.getHandle(in.FhOut), change)
 	})
 	return copiedCount, status
 }

@@ -122,6 +122,10 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A mount opened the files of a deleted snapshot](mount-reused-snapshot-name.md)
 - [An unmount discarded closed files](mount-unmount-drops-releases.md)
 - [Two users of one mount shared an edit](mount-users-share-edit.md)
+- [A second user's overwrite was refused, without a conflict copy](mount-second-user-is-refused.md)
+- [A clean restart of a mount fenced the holder of a free lock](mount-clean-restart-fences-holder-of-free-lock.md)
+- [Another mount's append landed inside one writev](mount-long-writev-append-is-split.md)
+- [mkdir got ESTALE just after its parent was replaced](mount-mkdir-below-replaced-directory-is-stale.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)
@@ -285,18 +289,15 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [`key revoke NAME` is repeated after an unknown outcome: it answers "not found", and does not wait for the nodes](open-access-repeated-revocation-is-not-found.md)
 - Open: [`watch --since` names a version from before the key's grant: it waits for the next change before it exits with 6](open-access-watch-from-before-grant-waits.md)
 - Open: [`put -r` is killed, someone deletes files that it had just stored, and it is repeated: those files return](open-client-repeated-put-restores-deleted-file.md)
-- Open: [A mount restarts while a process holds a lock: its writes get `EIO`, although nobody took the lock](open-mount-clean-restart-fences-holder-of-free-lock.md)
 - Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
 - Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
 - Open: [A lock holder has descriptors from before and after another mount's save: one misses the other's writes until `fsync` or a lock call](open-mount-locked-write-is-hidden-from-earlier-descriptor.md)
-- Open: [Processes on two mounts append with `writev` of over 256 buffers: records are torn](open-mount-long-writev-append-is-split.md)
-- Open: [Another mount has just replaced a parent directory: `mkdir` gets `ESTALE` for a second](open-mount-mkdir-below-replaced-directory-is-stale.md)
 - Open: [A mount cannot see its users' PID namespace, and another of your programs reads a colleague's save: your outdated editor replaces that save without a conflict](open-mount-other-pid-namespace-shares-base.md)
-- Open: [A process opens a file that has another user's unsaved writes, as through `/dev/stdout`: it gets `ESTALE`](open-mount-other-user-cannot-open-redirected-output.md)
 - Open: [A small file gets an append or a range write: its ETag is no MD5](open-mount-small-file-etag-is-no-md5.md)
 - Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)
 - Open: [You work in a directory that S3 has created. It is renamed elsewhere, and S3 fills its path again: your `rm` deletes the new files](open-mount-unmarked-working-directory-follows-name.md)
+- Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [Three members have about 1 MB free, and others are down: deletions end with an unknown outcome](open-node-full-members-stall-deletions.md)
 - Open: [A drained node's data does not fit on the others: they fill, and saves fail](open-operator-drain-fills-nodes-and-fails-saves.md)
 - Open: [A power cut interrupts a save on one node, which is then replaced: it keeps its data, and the status stays `degraded`](open-operator-power-cut-blocks-release-of-replaced-node.md)

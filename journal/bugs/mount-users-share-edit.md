@@ -17,4 +17,4 @@ A node of its own needs the kernel to repeat the lookup, which it cannot for a h
 
 **Test.** `TestPrivilegedSetups/EditOfOneUser`, `TruncationByAnotherUser` and `SaveByAnotherUser`.
 
-**Cost.** The second user gets the error at the write, and no conflict copy. Two users cannot write separate ranges of one file at once without locks, as on two mounts.
+**Cost.** The second user got the error at the write, and no conflict copy, until [branches](mount-second-user-is-refused.md) gave each an edit after all. Two users cannot write separate ranges of one file at once without locks, as on two mounts.

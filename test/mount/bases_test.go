@@ -284,18 +284,18 @@ func testEditOfOneUser(t *testing.T, f *fixture) {
 	file := m.openFile("file", os.O_RDWR)
 	require.NoError(t, file.Truncate(0))
 	writeText(t, file, "our first half, ")
-	output, _ := m.runScript("printf theirs | LC_ALL=C " + asOtherUser + "dd of=file conv=notrunc")
-	require.Contains(t, output, "Stale file handle")
+	m.requireScript("printf theirs | " + asOtherUser + "dd of=file conv=notrunc")
 	writeText(t, file, "our second half")
-	require.NoError(t, file.Close())
-	f.RequireFile("file", []byte("our first half, our second half"))
+	require.ErrorIs(t, file.Close(), syscall.ESTALE)
+	f.RequireFile("file", []byte("theirsal"))
+	require.Equal(t, []string{"our first half, our second half"}, m.readConflictCopies())
 
 	// The users of a database write to one log in turn, under locks on other files.
 	require.Equal(t, "wal\n3\n", m.requireScript(`sqlite3 -bail db "PRAGMA journal_mode=WAL" "PRAGMA synchronous=OFF" "CREATE TABLE t(a)" `+
 		`"INSERT INTO t VALUES (1)" ".shell `+asOtherUser+`sqlite3 db 'INSERT INTO t VALUES (2)'" `+
 		`"INSERT INTO t VALUES (3)" "SELECT COUNT(*) FROM t"`))
 	require.Equal(t, "3\n", f.second.requireScript("sqlite3 db 'SELECT COUNT(*) FROM t'"))
-	require.Empty(t, m.readConflictCopies())
+	require.Len(t, m.readConflictCopies(), 1)
 }
 
 func testSaveByAnotherUser(t *testing.T, f *fixture) {
@@ -321,4 +321,5 @@ func testTruncationByAnotherUser(t *testing.T, f *fixture) {
 	writeText(t, file, "ours")
 	require.ErrorIs(t, file.Close(), syscall.ESTALE)
 	f.RequireFile("file", []byte("theirs"))
+	require.Equal(t, []string{"ours"}, m.readConflictCopies())
 }

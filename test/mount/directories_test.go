@@ -75,8 +75,8 @@ func testPathThroughReplacedDirectory(t *testing.T, f *fixture) {
 		"chmod 700 out", "mv out moved; cat moved/file",
 	} {
 		for _, replacement := range []string{"mv out old; mv next out", "mv out old; ln -s next out"} {
-			if script == "mkdir out/new" && strings.Contains(replacement, "ln") {
-				continue // The kernel does not repeat it after the lookup's ESTALE.
+			if script == "mkdir out/new" && strings.Contains(replacement, "ln") && os.Geteuid() != 0 {
+				continue // The kernel does not repeat it after the lookup's ESTALE, and the mount may be unable to trace it.
 			}
 			parent := fmt.Sprint(index, "-", len(replacement))
 			f.second.requireScript(fmt.Sprintf("mkdir -p %s/out %[1]s/next; echo final >%[1]s/next/file", parent))

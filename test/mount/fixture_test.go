@@ -61,6 +61,8 @@ type mount struct {
 type fixture struct {
 	*clienttest.Fixture
 	first, second *mount
+	// cloneFlags apply to the mounts that are started later.
+	cloneFlags uintptr
 }
 
 // newFixture passes flags to both mounts.
@@ -84,6 +86,13 @@ func (f *fixture) startMount(arguments ...string) *mount {
 	return f.startMountAt(f.T.TempDir(), arguments...)
 }
 
+// startIsolatedMount starts a mount in a PID namespace of its own, where it sees none of its callers.
+func (f *fixture) startIsolatedMount() *mount {
+	f.cloneFlags = syscall.CLONE_NEWPID
+	defer func() { f.cloneFlags = 0 }()
+	return f.startMount(f.GetName())
+}
+
 func (f *fixture) startMountAt(directory string, arguments ...string) *mount {
 	return f.startMountWithCache(directory, f.T.TempDir(), arguments...)
 }
@@ -96,7 +105,7 @@ func (f *fixture) startMountWithCache(directory, cacheDirectory string, argument
 	log, err := os.Create(m.logPath)
 	require.NoError(t, err)
 	defer log.Close()
-	m.command.Stderr, m.command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	m.command.Stderr, m.command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: f.cloneFlags}
 	require.NoError(t, m.command.Start())
 	go func() {
 		defer close(m.hasExited)

@@ -23,6 +23,17 @@ func TestKnownBugLockOfADirectoryIsLocal(t *testing.T) {
 	}
 }
 
+// Both cases are races, so only a skip reports them.
+func TestKnownBugUntracedCallIsMisjudged(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	mounts := [2]*mount{f.startIsolatedMount(), f.startIsolatedMount()}
+	err := unix.Mkdir(replaceCachedDirectory(f, mounts[0], "out")+"/frames", 0o755)
+	require.True(t, errors.Is(err, unix.ESTALE) || errors.Is(err, unix.EEXIST), "mkdir: %v", err)
+	tornCount := appendLongRecords(f, mounts, "log", appendManyBuffers)
+	t.Skipf("expected failure: mkdir of an existing directory: %v; torn records: %d", err, tornCount)
+}
+
 func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
 	f := newFixture(t, startCluster(t))
 	f.PutFile("file", []byte(makeText("original", 1<<20)))

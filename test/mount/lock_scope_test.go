@@ -198,12 +198,18 @@ func testLostLockFencesEndedWriter(t *testing.T, f *fixture) {
 	f.RequireFile("data", []byte("old"))
 }
 
-func testRestartKeepsFence(t *testing.T, f *fixture) {
+func testRestartKeepsFence(t *testing.T, f *fixture) { checkFenceAfterRestart(t, f, syscall.SIGKILL) }
+
+func testCleanRestartKeepsLock(t *testing.T, f *fixture) {
+	checkFenceAfterRestart(t, f, syscall.SIGTERM)
+}
+
+func checkFenceAfterRestart(t *testing.T, f *fixture, signal syscall.Signal) {
 	requirePrograms(t, "flock")
 	f.PutFile("lock", nil)
 	restarted := f.startMount(f.GetName())
 	holder, path := restarted.startJob(`flock lock sh -c "$JOB" &`), restarted.getPath("result")
-	restarted.stopProcess(syscall.SIGKILL)
+	restarted.stopProcess(signal)
 	restarted = f.startMountWithCache(restarted.directory, restarted.cacheDirectory, f.GetName())
 
 	require.True(t, holder.tryCommand("echo locked | dd of="+path), "nobody has taken the lock")

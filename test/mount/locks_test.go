@@ -25,7 +25,7 @@ func TestLocks(t *testing.T) {
 		"LostLockFencesEndedWriter": testLostLockFencesEndedWriter, "RestartKeepsFence": testRestartKeepsFence,
 		"LockExpiresListedAttributes": testLockExpiresListedAttributes, "SaveReachesLockedNodes": testSaveReachesLockedNodes,
 		"UnlockWaitsForTruncation": testUnlockWaitsForTruncation, "CopyFromUnrefreshedFile": testCopyFromUnrefreshedFile,
-		"ConflictOfAnotherFile": testConflictOfAnotherFile,
+		"ConflictOfAnotherFile": testConflictOfAnotherFile, "CleanRestartKeepsLock": testCleanRestartKeepsLock,
 	})
 }
 

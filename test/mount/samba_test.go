@@ -3,12 +3,15 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -79,6 +82,27 @@ func (s *sambaServer) runClient(user string, commands ...string) string {
 	return string(output)
 }
 
+// checkOverlappingUploads lets one editor's whole upload fall into that of another.
+func checkOverlappingUploads(t *testing.T, f *fixture, m *mount, s *sambaServer) {
+	f.PutFile("take.mov", []byte("original"))
+	arguments, content := strings.Fields(s.formatClientCommand(firstEditor)), makeText("upload", 24<<20)
+	upload := exec.CommandContext(t.Context(), arguments[0], append(arguments[1:], "-c", "put - take.mov")...)
+	var output strings.Builder
+	upload.Stdout, upload.Stderr = &output, &output
+	input, err := upload.StdinPipe()
+	require.NoError(t, cmp.Or(err, upload.Start()))
+	_, err = io.WriteString(input, content[:16<<20])
+	require.NoError(t, err)
+	waitUntil(t, func() bool { return m.statFile("take.mov").Size > int64(len("original")) })
+	require.NotContains(t, s.runClient(secondEditor, "put theirs take.mov"), "NT_STATUS")
+	_, err = io.WriteString(input, content[16<<20:])
+	require.NoError(t, cmp.Or(err, input.Close()))
+	require.Error(t, upload.Wait())
+	require.Regexp(t, `NT_STATUS_\w+ closing remote file`, output.String())
+	f.RequireFile("take.mov", []byte("theirs"))
+	require.True(t, slices.Equal([]string{content}, readMatchingFiles(t, f.second.getPath("take.conflict-*"))))
+}
+
 func testSamba(t *testing.T, f *fixture) {
 	requirePrograms(t, "smbd", "smbpasswd", "smbclient")
 	m := f.startSharedMount()
@@ -111,6 +135,8 @@ func testSamba(t *testing.T, f *fixture) {
 	output = s.runClient(firstEditor, "ls", "!cp theirs "+f.second.getPath("cut.edl"), "get cut.edl read")
 	require.NotContains(t, output, "NT_STATUS")
 	require.Equal(t, []string{"theirs"}, readMatchingFiles(t, s.directory+"/read"))
+
+	checkOverlappingUploads(t, f, m, s)
 
 	m.stopProcess(syscall.SIGTERM)
 	require.Contains(t, s.runClient(firstEditor, "ls"), "tree connect failed")

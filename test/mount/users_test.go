@@ -29,7 +29,9 @@ func TestPrivilegedSetups(t *testing.T) {
 		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba, "EvictedAllocation": testEvictedAllocation,
 		"EditOfOneUser": testEditOfOneUser, "SaveByAnotherUser": testSaveByAnotherUser,
 		"AbortedConnection": testAbortedConnection, "UnmountBeforeRelease": testUnmountBeforeRelease,
-		"TruncationByAnotherUser": testTruncationByAnotherUser,
+		"TruncationByAnotherUser": testTruncationByAnotherUser, "OverwritesOfTwoUsers": testOverwritesOfTwoUsers,
+		"RedirectedOutput": testRedirectedOutput, "PatchOfUnsavedContent": testPatchOfUnsavedContent,
+		"CreationBelowReplacedDirectory": testCreationBelowReplacedDirectory, "LongAppendCalls": testLongAppendCalls,
 	})
 }
 

@@ -1,0 +1,121 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"slices"
+)
+
+// Two users' overwrites of one file must not mix, but the kernel cannot give an open handle another inode.
+// So one user's handles move to a branch: a node that the kernel does not know. Only handles with direct I/O can, because the
+// pages stay with the kernel's node. Whoever opens a file beside another user's writable handle gets such a handle.
+
+// getHandleNode returns the node that serves h, which may change while its lock is not held.
+func (f *fileSystem) getHandleNode(h *fileHandle) *node {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return h.node
+}
+
+// acquireHandleNode returns the node that serves h, with its lock held.
+func (f *fileSystem) acquireHandleNode(ctx context.Context, h *fileHandle) (*node, error) {
+	for {
+		n := f.getHandleNode(h)
+		if err := n.acquireLock(ctx); err != nil {
+			return nil, err
+		}
+		if f.getHandleNode(h) == n {
+			return n, nil
+		}
+		n.releaseLock()
+	}
+}
+
+// getUserNode returns the node that serves the requests of userID for nodeID. Calls such as fstat and fchmod name no handle.
+func (f *fileSystem) getUserNode(nodeID uint64, userID uint32) *node {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	n := f.nodes[nodeID]
+	if n == nil {
+		return nil
+	}
+	for _, branch := range slices.Backward(n.branches) {
+		if slices.ContainsFunc(branch.handles, func(h *fileHandle) bool { return h.opener.userID == userID }) {
+			return branch
+		}
+	}
+	return n
+}
+
+// hasChangesIn reports whether e may contain bytes that h has written. The caller holds the mutex.
+func (h *fileHandle) hasChangesIn(e *edit) bool { return h.changedEdit == e && !h.hasPendingTruncation }
+
+// separateUsers precedes a change through h to a node with another user's edit. Afterwards the node of h has no edit.
+// It returns false if neither user can move. The caller holds both locks of the node, and then also holds that of a new node of h.
+func (f *fileSystem) separateUsers(h *fileHandle) (isSeparated bool) {
+	n, e := h.node, h.node.edit
+	var own, others []*fileHandle
+	for _, open := range n.handles {
+		switch isOwn := open.opener.userID == h.opener.userID; {
+		case isOwn && open.hasChangesIn(e):
+			return false
+		case isOwn && open.isWritable:
+			own = append(own, open)
+		case open.hasChangesIn(e), open.isWritable && open.opener.userID == e.owner.opener.userID:
+			others = append(others, open)
+		}
+	}
+	usesPages := func(open *fileHandle) bool { return !open.hasDirectWrites }
+	switch {
+	case n.trunk != nil:
+		return false
+	case !slices.ContainsFunc(own, usesPages):
+		f.addBranch(n, own).tryAcquireLock()
+	case !slices.ContainsFunc(others, usesPages) && len(e.fencingLocks) == 0:
+		// An edit under a lock stays, because the unlock finds it by its node.
+		branch := f.addBranch(n, others)
+		if branch.edit, branch.writerLockedIDs, n.edit = e, n.writerLockedIDs, nil; branch.isEditAbandoned() {
+			go f.finishEdit(branch)
+		}
+	default:
+		return false
+	}
+	// Whichever save is first, the name then has that version.
+	n.detachFromParent()
+	return true
+}
+
+// addBranch moves handles from trunk to a new node with the same stored version. The caller holds both locks of trunk.
+func (f *fileSystem) addBranch(trunk *node, handles []*fileHandle) *node {
+	branch := f.addNode(trunk.volume, nil, "", trunk.entry)
+	branch.parent, branch.name, branch.creation, branch.failure = trunk.parent, trunk.name, trunk.creation, trunk.failure
+	branch.trunk, branch.handles, trunk.branches = trunk, handles, append(trunk.branches, branch)
+	for _, h := range handles {
+		h.node = branch
+	}
+	trunk.handles = slices.DeleteFunc(trunk.handles, func(h *fileHandle) bool { return h.node == branch })
+	return branch
+}
+
+// removeUnusedBranch does nothing unless n is a branch with neither a handle nor an edit. The caller holds the mutex.
+func (f *fileSystem) removeUnusedBranch(n *node) {
+	if n.trunk != nil && len(n.handles) == 0 && n.edit == nil {
+		n.trunk.branches = slices.DeleteFunc(n.trunk.branches, func(branch *node) bool { return branch == n })
+		delete(f.nodes, n.id)
+	}
+}
+
+// takeEmptyEdit precedes a change through h to an edit that other users have at most truncated, as a shell does for sudo.
+// Their close must not publish a part of this user's save, and their own save must still begin empty. The caller holds both locks.
+func (h *fileHandle) takeEmptyEdit() {
+	e := h.node.edit
+	if e.owner != nil && e.owner.opener.userID != h.opener.userID {
+		clear(e.writers)
+	}
+	for _, other := range h.node.handles {
+		if other.opener.userID != h.opener.userID && other.changedEdit == e {
+			other.hasPendingTruncation = true
+		}
+	}
+}

@@ -1,0 +1,79 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// These tests need a mount that may trace its callers.
+
+// replaceCachedDirectory returns the path on m of a directory that another mount has replaced since the kernel cached its name.
+func replaceCachedDirectory(f *fixture, m *mount, name string) string {
+	f.second.requireScript(fmt.Sprintf("mkdir -p %s/frames %[1]s.new/frames", name))
+	m.statFile(name)
+	require.NoError(f.T, unix.Rename(f.second.getPath(name), f.second.getPath(name+".old")))
+	require.NoError(f.T, unix.Rename(f.second.getPath(name+".new"), f.second.getPath(name)))
+	return m.getPath(name)
+}
+
+func testCreationBelowReplacedDirectory(t *testing.T, f *fixture) {
+	require.ErrorIs(t, unix.Mkdir(replaceCachedDirectory(f, f.first, "a")+"/frames/", 0o755), unix.EEXIST)
+	require.ErrorIs(t, unix.Symlink("target", replaceCachedDirectory(f, f.first, "b")+"/frames"), unix.EEXIST)
+	require.NoError(t, unix.Mkdir(replaceCachedDirectory(f, f.first, "c")+"/frames/frames", 0o755))
+	require.DirExists(t, f.second.getPath("c/frames/frames"))
+}
+
+// appendLongRecords returns the number of torn records after concurrent appends on two mounts, each of which is one call of appendRecord.
+func appendLongRecords(f *fixture, mounts [2]*mount, name string, appendRecord func(descriptor int, letter byte) error) (tornCount int) {
+	const writerCount, recordCount = 6, 8
+	f.PutFile(name, nil)
+	var writers errgroup.Group
+	for index := range writerCount {
+		writers.Go(func() error {
+			for range recordCount {
+				file, err := os.OpenFile(mounts[index%2].getPath(name), os.O_WRONLY|os.O_APPEND, 0)
+				if err != nil {
+					return err
+				}
+				if err = cmp.Or(appendRecord(int(file.Fd()), byte('a'+index)), file.Close()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(f.T, writers.Wait())
+	lines := slices.Collect(strings.Lines(f.second.readFile(name)))
+	require.Equal(f.T, writerCount*recordCount, len(lines))
+	for _, line := range lines {
+		if len(line) != len(lines[0]) || strings.Trim(line, line[:1]) != "\n" {
+			tornCount++
+		}
+	}
+	return tornCount
+}
+
+func appendManyBuffers(descriptor int, letter byte) error {
+	_, err := unix.Writev(descriptor, append(slices.Repeat([][]byte{{letter}}, 1023), []byte("\n")))
+	return err
+}
+
+func testLongAppendCalls(t *testing.T, f *fixture) {
+	mounts := [2]*mount{f.first, f.second}
+	require.Zero(t, appendLongRecords(f, mounts, "vectors", appendManyBuffers))
+	require.Zero(t, appendLongRecords(f, mounts, "synchronous", func(descriptor int, letter byte) error {
+		_, err := unix.Pwritev2(descriptor, [][]byte{bytes.Repeat([]byte{letter}, 1<<20+5000), []byte("\n")}, -1, unix.RWF_DSYNC)
+		return err
+	}))
+}
