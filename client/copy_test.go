@@ -40,11 +40,12 @@ func testCopy(t *testing.T, f *clienttest.Fixture) {
 			require.NoError(t, err)
 			_, err = copyFile(client.CopyOptions{Target: client.Condition{IfAbsent: true}})
 			require.ErrorIs(t, err, client.ErrConditionFailed)
+			digest := f.RequireFile("source", content).Digest
 			_, err = f.Delete(ctx, "source", client.DeleteOptions{})
 			require.NoError(t, err)
 			expected := client.FileInfo{
 				Path: path, Size: int64(size), Version: result.Version, ETag: source.ETag, ModTime: result.ModTime, Attributes: attributes,
-				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: result.ModTime,
+				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: result.ModTime, Digest: digest,
 			}
 			require.Equal(t, expected, target.RequireFile(path, content))
 			_, err = copyFile(client.CopyOptions{})

@@ -31,6 +31,8 @@ type Content struct {
 	Size int64
 	// MD5 is nil for a large file without PutOptions.ComputeMD5.
 	MD5 []byte
+	// Digest is that of FileInfo.
+	Digest string
 	// Attributes starts as a copy of PutOptions.Attributes, and is never nil.
 	Attributes map[string]string
 }
@@ -105,7 +107,7 @@ func (o *PutOptions) makeAttributes(stored history.Content) ([]history.Attribute
 	if o.BeforeCommit == nil {
 		return engine.EncodeAttributes(attributes), nil
 	}
-	content := Content{Size: stored.Size, Attributes: make(map[string]string, len(attributes))}
+	content := Content{Size: stored.Size, Digest: engine.FormatDigest(stored.Digest), Attributes: make(map[string]string, len(attributes))}
 	maps.Copy(content.Attributes, attributes)
 	if etag := stored.ETag; etag.PartCount == 0 {
 		content.MD5 = etag.MD5[:]

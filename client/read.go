@@ -23,6 +23,9 @@ type FileInfo struct {
 	Version uint64 `json:"version"`
 	// ETag has no quotation marks. It is the content's MD5 in hexadecimal, unless it ends with "-N".
 	ETag string `json:"etag"`
+	// Digest is opaque. Unlike ETag it resists collisions, so files with the same one have the same content.
+	// It is empty if the writer computed none.
+	Digest string `json:"-"`
 	// ModTime is when the path last changed.
 	ModTime    time.Time         `json:"mod_time"`
 	Attributes map[string]string `json:"attributes,omitempty"`
@@ -35,7 +38,7 @@ type FileInfo struct {
 
 func makeFileInfo(path string, file *history.File) FileInfo {
 	return FileInfo{
-		Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(),
+		Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(), Digest: engine.FormatDigest(file.Digest),
 		ModTime: time.Unix(0, file.Time).UTC(), Attributes: engine.DecodeAttributes(file.Attributes),
 		FileID: file.ID, ContentVersion: file.ContentVersion, ContentTime: time.Unix(0, file.ContentTime).UTC(),
 	}

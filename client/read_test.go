@@ -36,8 +36,9 @@ func testRoundTrip(t *testing.T, f *clienttest.Fixture) {
 			info := f.RequireFile(path, content)
 			require.Equal(t, client.FileInfo{
 				Path: path, Size: int64(size), Version: result.Version, ETag: result.ETag, ModTime: info.ModTime, Attributes: attributes,
-				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: info.ModTime,
+				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: info.ModTime, Digest: info.Digest,
 			}, info)
+			require.Len(t, info.Digest, 64)
 
 			inPlace := client.PutOptions{Condition: client.Condition{IfFileID: info.FileID, IfContentVersion: info.ContentVersion}}
 			result, err = f.PutBytes(t.Context(), path, content, inPlace)

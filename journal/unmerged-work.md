@@ -46,7 +46,7 @@ The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 
 | A FIN hid 50 ms; a pruned read was "not found" | Fixed: [FIN](bugs/close-advanced-arrival-time.md), [read](bugs/pruned-read-denied-key.md) |
 | `cp -al` shared a record; `--no-record` skipped the trash; a full disk deleted an edit; a merged trash was unseen; `put -r --force` replaced later saves | Fixed: [record](bugs/hard-linked-record.md), [no record](bugs/download-without-record-skipped-trash.md), [full disk](bugs/full-disk-emptied-edit-from-trash.md), [merged](bugs/merged-trash-unseen.md), [force](bugs/forced-upload-replaced-later-save.md) |
 | An open missed an append or a replaced link; another process's save advanced a base; a revoked first admin key created a key; a creation on too few members; a false conflict in a recovery; the first write to a paused home | Known bugs of the release too. See [the index](bugs/README.md) |
-| A working copy takes an equal MD5 for equal content | Open. That change's fix adds a digest to the Go client's API |
+| A working copy takes an equal MD5 for equal content | [Fixed](bugs/working-copy-trusted-md5.md) |
 | rclone deletes a later save; a repeated revocation is "not found"; `watch` from before a grant waits; nearly full members stall deletions; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
 | Bugs of the mirror, roles, the audit log, pins, relocation, gaps and the purge | Main lacks those features |
 

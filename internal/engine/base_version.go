@@ -108,6 +108,13 @@ func (h *Handle) RaiseBase(base BaseVersion) *Handle {
 	return &raised
 }
 
+// WithBaseVersion returns a handle whose writes conflict with each change above version. The handle must come from BeginWrite.
+func (h *Handle) WithBaseVersion(version uint64) *Handle {
+	based := *h
+	based.base.found = coordinator.Base{Version: version}
+	return &based
+}
+
 // getBase returns the base version that all writes of the handle share, if it has one yet.
 func (h *Handle) getBase() BaseVersion {
 	if h.base.hasVersion() || h.tracker == nil {

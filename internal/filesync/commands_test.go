@@ -34,6 +34,8 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"full-disk":  testFullDiskDeletesNoEditFromTheTrash,
 		"early-save": testForcedDownloadKeepsSaveBeforeItsScan, "unavailable": testUnavailableFileWithholdsDeletions,
 		"second-type": testPutGivesNoNameASecondType, "no-marker": testUploadRestoresNoDirectoryWithoutMarker,
+		"repeated-upload": testRepeatedUploadRestoresNoDeletedFile, "repeated-atomic": testRepeatedAtomicUploadRestoresNoDeletedFile,
+		"equal-md5": testEqualMD5IsNoEvidenceOfEqualContent,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(&treeFixture{t, clienttest.NewFixture(t, cluster.ForSubtest(t), name).Allocation, t.TempDir()})

@@ -279,6 +279,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The deletion of a lost allocation ignored its locked snapshots](lost-allocation-ignored-locks.md)
 - [An empty controller filled its own filesystem](new-raft-log-space.md)
 - [A repeated overwrite was refused in a busy bucket](repetition-outlasted-logs.md)
+- [A repeated `put -r` restored files that were deleted after its interruption](repeated-put-restored-deleted-file.md)
+- [A working copy took an equal MD5 for equal content](working-copy-trusted-md5.md)
 - [A delayed first attempt of pyarrow was applied after its repetition](overtaken-attempt-applied-twice.md)
 - [`get -r --delete` deleted the last copy of a renamed, unavailable file](download-deleted-last-copy.md)
 - [`get -r --force` replaced a save between its start and its scan](forced-download-replaced-save-before-scan.md)
@@ -288,7 +290,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
 - Open: [`key revoke NAME` is repeated after an unknown outcome: it answers "not found", and does not wait for the nodes](open-access-repeated-revocation-is-not-found.md)
 - Open: [`watch --since` names a version from before the key's grant: it waits for the next change before it exits with 6](open-access-watch-from-before-grant-waits.md)
-- Open: [`put -r` is killed, someone deletes files that it had just stored, and it is repeated: those files return](open-client-repeated-put-restores-deleted-file.md)
 - Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
 - Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)

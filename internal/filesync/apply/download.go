@@ -86,7 +86,7 @@ func (d *Download) runInRoot(ctx context.Context, files []*plan.File, write func
 		summary, _ := d.Allocation.GetSummary(ctx) // Without it, the minimum applies.
 		return min(max(summary.Settings.Retention, minTrashRetention), maxTrashRetention)
 	})
-	return d.runWithIntents(files, func() (err error) {
+	return d.runWithIntents(ctx, files, func() (err error) {
 		if err := d.Record.CreateDirectory(); err != nil {
 			return err
 		}
@@ -275,7 +275,7 @@ func (d *Download) newTarget(parent *os.Root, file *plan.File) *localfs.Target {
 		target.ReserveTrash = func(states ...*plan.Local) (string, error) {
 			old := states[0]
 			if old.Mode.IsRegular() && old.Digest == (plan.Digest{}) {
-				old.Digest = localfs.HashContent(file.LocalPath, 0, io.Discard) // It tells a write from a new time.
+				old.Digest = localfs.HashContent(file.LocalPath, 0) // It tells a write from a new time.
 			}
 			if d.Policy.Force && old.Mode.IsRegular() && d.Record.IsWorkingCopy() && !file.HasStoredContent(old.Digest) {
 				return trash.GetEditTrash().ReservePath(file.LocalPath, d.getRetention(), states...)

@@ -36,7 +36,8 @@ func (u *Upload) StoreContent(
 	}
 	stored := &plan.Stored{Path: u.GetStoredPath(file), Mode: metadata.Mode}
 	options.Attributes = metadata.EncodeForNewContent(stored.Path, cmp.Or(file.Stored, stored).Attributes)
-	options.BeforeCommit = func(*client.Content) error {
+	options.BeforeCommit = func(sent *client.Content) error {
+		stored.Digest = sent.Digest
 		beforeCommit()
 		return body.checkUnchanged()
 	}
@@ -49,11 +50,11 @@ func (u *Upload) StoreContent(
 		return result, err
 	}
 	file.Action = plan.Transfer
-	err = u.runWithIntents([]*plan.File{file}, func() error {
+	err = u.runWithIntents(ctx, []*plan.File{file}, func() error {
 		if err := put(); err != nil {
 			return err
 		}
-		file.Local.Digest, file.Stored, stored.ETag = body.getDigest(), stored, result.ETag
+		file.Local.Digest, file.Stored = body.getDigest(), stored
 		u.recordWrite(file, result.Version)
 		return nil
 	})

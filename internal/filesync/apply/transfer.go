@@ -2,6 +2,7 @@
 package apply
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -26,11 +27,18 @@ type Transfer struct {
 }
 
 // runWithIntents calls write once the intent of each write is on the disk, and saves the results as they arrive.
-func (t *Transfer) runWithIntents(files []*plan.File, write func() error) error {
+func (t *Transfer) runWithIntents(ctx context.Context, files []*plan.File, write func() error) error {
 	var begun []*plan.File
+	getSummary := sync.OnceValues(func() (client.Summary, error) { return t.Allocation.GetSummary(ctx) })
 	for _, file := range files {
 		if file.NeedsWrite() && !file.Type.IsDir() {
-			file.BeginTransfer(t.Policy.IsUpload)
+			if file.BeginTransfer(t.Policy.IsUpload); file.Intent.IsUpload && file.Stored == nil {
+				summary, err := getSummary()
+				if err != nil {
+					return fmt.Errorf("nothing was transferred: %w", err)
+				}
+				file.SetCreationBase(summary.Version)
+			}
 			t.Record.UpdateEntry(file)
 			begun = append(begun, file)
 		}
@@ -55,10 +63,10 @@ func (t *Transfer) runWithIntents(files []*plan.File, write func() error) error 
 	return err
 }
 
-// isDestinationIntact reports whether a transfer without a result has certainly had no effect.
+// isDestinationIntact reports whether a transfer without a result, and an interrupted one that it repeats, have certainly had no effect.
 func (t *Transfer) isDestinationIntact(file *plan.File, err error) bool {
 	if t.Policy.IsUpload {
-		return !errors.Is(err, client.ErrOutcomeUnknown)
+		return !errors.Is(err, client.ErrOutcomeUnknown) && !file.IsRepeatedCreation
 	}
 	current, _ := localfs.StatFile(file.LocalPath)
 	return current != nil || file.Local == nil

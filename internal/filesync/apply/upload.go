@@ -3,7 +3,6 @@ package apply
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"io"
 	"maps"
@@ -23,6 +22,8 @@ type Upload struct {
 	IsAtomic, IfAbsent bool
 	// HasUnreadableNewDirectory is that of plan.DeletionGuard.
 	HasUnreadableNewDirectory bool
+	// begun is nil unless the command repeats the creation of a file.
+	begun *client.Allocation
 	// batch is nil unless IsAtomic.
 	batch *client.Batch
 	// isLastWriterWins is that setting of the allocation, if batch is forced.
@@ -48,7 +49,10 @@ func (u *Upload) StoreFiles(ctx context.Context, files []*plan.File, isDryRun bo
 		return err
 	}
 	plan.FindSources(files)
-	return u.runWithIntents(files, func() error {
+	if err := u.beginRepetitions(ctx, files); err != nil {
+		return err
+	}
+	return u.runWithIntents(ctx, files, func() error {
 		if !u.IsAtomic {
 			return u.writeFiles(ctx, files)
 		}
@@ -132,7 +136,8 @@ func (u *Upload) putFile(ctx context.Context, file *plan.File) error {
 	if file.Source != nil && (file.Source != file || file.Local.Size > erasure.InlineLimit) {
 		write = u.copySource
 	}
-	version, err := write(ctx, file)
+	ctx, target := u.prepareWrite(ctx, file)
+	version, err := write(ctx, target, file)
 	if err = u.finishWrite(file, version, err); err != nil {
 		file.Action = plan.Blocked
 	}
@@ -141,7 +146,7 @@ func (u *Upload) putFile(ctx context.Context, file *plan.File) error {
 
 // uploadFile sets file.Local and file.Stored to what it has sent. The version is 0 within a batch.
 // The end of ctx stops the body, but no commit, so the record has each write of an interrupted command.
-func (u *Upload) uploadFile(ctx context.Context, file *plan.File) (version uint64, err error) {
+func (u *Upload) uploadFile(ctx context.Context, target *client.Allocation, file *plan.File) (version uint64, err error) {
 	content, err := localfs.OpenContent(file.LocalPath, file.Type)
 	if err != nil {
 		return 0, skipError{u.GetLocalPath(file.Name), err}
@@ -159,7 +164,7 @@ func (u *Upload) uploadFile(ctx context.Context, file *plan.File) (version uint6
 		Condition: u.makeCondition(file), Size: file.Local.Size, ComputeMD5: true,
 		Attributes: metadata.EncodeForNewContent(stored.Path, cmp.Or(file.Stored, stored).Attributes),
 		BeforeCommit: func(sent *client.Content) error {
-			stored.ETag = hex.EncodeToString(sent.MD5)
+			stored.Digest = sent.Digest
 			if file.Source == file && body.getDigest() == file.Base.Local.Digest {
 				maps.Copy(sent.Attributes, metadata.EncodeForSameContent(file.Stored.Attributes))
 			}
@@ -170,7 +175,7 @@ func (u *Upload) uploadFile(ctx context.Context, file *plan.File) (version uint6
 	if reader := io.TeeReader(body, u.Group.Progress); u.batch != nil {
 		err = u.batch.Put(context.WithoutCancel(ctx), stored.Path, reader, options)
 	} else {
-		result, err = u.Allocation.Put(context.WithoutCancel(ctx), stored.Path, reader, options)
+		result, err = target.Put(context.WithoutCancel(ctx), stored.Path, reader, options)
 	}
 	if err == nil {
 		file.Local.Digest, file.Stored = body.getDigest(), stored
@@ -179,15 +184,15 @@ func (u *Upload) uploadFile(ctx context.Context, file *plan.File) (version uint6
 }
 
 // copySource is uploadFile for content that is stored already. A rename is one version, so it needs no quota.
-func (u *Upload) copySource(ctx context.Context, file *plan.File) (version uint64, err error) {
+func (u *Upload) copySource(ctx context.Context, target *client.Allocation, file *plan.File) (version uint64, err error) {
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
 	batch, source, metadata := u.batch, file.Source.Stored, u.makeMetadata(file)
 	if batch == nil {
-		batch = u.Allocation.NewBatch()
+		batch = target.NewBatch()
 	}
-	stored := &plan.Stored{Path: u.GetStoredPath(file), Mode: metadata.Mode, ETag: source.ETag}
+	stored := &plan.Stored{Path: u.GetStoredPath(file), Mode: metadata.Mode, ETag: source.ETag, Digest: source.Digest}
 	batch.Copy(source.Path, stored.Path, client.CopyOptions{
 		Source: client.Condition{IfVersion: source.Version}, Target: u.makeCondition(file),
 		ReplaceAttributes: true, Attributes: metadata.EncodeForSameContent(source.Attributes),
@@ -244,6 +249,10 @@ func (u *Upload) finishWrite(file *plan.File, version uint64, err error) error {
 		return skipError{u.GetLocalPath(file.Name), err}
 	case isConflict && file.Type.IsDir():
 		return nil // Jobs may store different files in one directory at the same time.
+	case errors.Is(err, client.ErrConcurrentWrite) && u.isRepeatedCreation(file):
+		file.Doubt = plan.Interrupted
+		u.Record.UpdateEntry(file)
+		return conflictError{u.GetLocalPath(file.Name), "its last transfer was interrupted, and it was deleted in the allocation since"}
 	case isConflict && !u.IfAbsent:
 		return conflictError{u.GetLocalPath(file.Name), "it was changed in the allocation during this command"}
 	}

@@ -56,7 +56,8 @@ func (u *Upload) publishFiles(ctx context.Context, files []*plan.File) error {
 		}
 		u.isLastWriterWins = summary.Settings.LastWriterWins
 	}
-	u.batch = u.Allocation.NewBatch()
+	commitContext, target := u.prepareWrite(context.WithoutCancel(ctx), files...)
+	u.batch = target.NewBatch()
 	defer u.batch.Abort()
 	for _, file := range files {
 		if file.Local != nil && !file.NeedsWrite() && !u.IfAbsent {
@@ -69,7 +70,7 @@ func (u *Upload) publishFiles(ctx context.Context, files []*plan.File) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	version, err := u.batch.Commit(context.WithoutCancel(ctx))
+	version, err := u.batch.Commit(commitContext)
 	if err != nil {
 		return err
 	}

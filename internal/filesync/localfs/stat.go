@@ -110,15 +110,15 @@ func OpenContent(path string, fileType fs.FileMode) (io.ReadCloser, error) {
 	}
 }
 
-// HashContent also copies the content to output. It returns the zero Digest if path is unreadable.
-func HashContent(path string, fileType fs.FileMode, output io.Writer) plan.Digest {
+// HashContent returns the zero Digest if path is unreadable.
+func HashContent(path string, fileType fs.FileMode) plan.Digest {
 	content, err := OpenContent(path, fileType)
 	if err != nil {
 		return plan.Digest{}
 	}
 	defer content.Close()
 	hash := xxh3.New()
-	if _, err := io.Copy(io.MultiWriter(hash, output), content); err != nil {
+	if _, err := io.Copy(hash, content); err != nil {
 		return plan.Digest{}
 	}
 	return hash.Sum128().Bytes()

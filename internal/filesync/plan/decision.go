@@ -126,7 +126,7 @@ func classifyStored(f *File) change {
 		return edited
 	case f.Stored.Version == f.Base.Version:
 		return unchanged
-	case f.Stored.ETag == f.Base.ETag && f.Stored.Mode == f.Base.StoredMode:
+	case (f.Base.ContentID == f.Stored.getContentID() || f.Base.ContentID == f.Stored.ETag) && f.Stored.Mode == f.Base.StoredMode:
 		return touched
 	default:
 		return edited

@@ -41,8 +41,19 @@ const (
 // Intent is saved before a transfer begins, and removed with its result. The zero value means none.
 type Intent struct {
 	IsUpload, IsDownload bool
-	// Destination identifies the state that the transfer replaces.
+	// Destination identifies the state that the transfer replaces. For an upload to an absent path, the second element
+	// is one more than a version of the allocation that precedes it. An earlier release has left that 0.
 	Destination [2]uint64
+}
+
+// GetCreationBase returns the version that precedes an upload with File.IsRepeatedCreation.
+func (i *Intent) GetCreationBase() uint64 { return i.Destination[1] - 1 }
+
+// SetCreationBase follows BeginTransfer of an upload to an absent path. It keeps the version of an interrupted one.
+func (f *File) SetCreationBase(version uint64) {
+	if !f.IsRepeatedCreation {
+		f.Intent.Destination[1] = version + 1
+	}
 }
 
 func (f *File) makeIntent(isUpload bool) Intent {
@@ -60,7 +71,9 @@ func (f *File) BeginTransfer(isUpload bool) {
 	if isUpload && classifyStored(f) != edited && f.equalsBase() {
 		return // It stores only a new time, so the Base stays true.
 	}
-	f.Intent = f.makeIntent(isUpload)
+	if !isUpload || !f.IsRepeatedCreation {
+		f.Intent = f.makeIntent(isUpload)
+	}
 	// An upload that resolves a conflict can have merged the stored change.
 	f.IsFetched = f.IsFetched || (f.Stored != nil && classifyStored(f) == edited)
 }
@@ -71,7 +84,8 @@ func (f *File) ResolveIntent() {
 	if f.Intent == (Intent{}) {
 		return
 	}
-	if f.Intent != f.makeIntent(f.Intent.IsUpload) {
+	f.IsRepeatedCreation = f.Intent.IsUpload && f.Stored == nil && f.Intent.Destination[0] == 0 && f.Intent.Destination[1] != 0
+	if !f.IsRepeatedCreation && f.Intent != f.makeIntent(f.Intent.IsUpload) {
 		f.Doubt, f.Intent = Interrupted, Intent{}
 	} else if f.Intent.IsDownload {
 		f.Intent = Intent{}
@@ -79,7 +93,7 @@ func (f *File) ResolveIntent() {
 }
 
 func (f *File) makeBase() *Base {
-	base := &Base{Local: *f.Local, Version: f.Stored.Version, ETag: f.Stored.ETag, StoredMode: f.Stored.Mode}
+	base := &Base{Local: *f.Local, Version: f.Stored.Version, ContentID: f.Stored.getContentID(), StoredMode: f.Stored.Mode}
 	if base.Local.Digest == (Digest{}) && f.Base != nil && f.Local.HasSameStat(&f.Base.Local) {
 		base.Local.Digest = f.Base.Local.Digest
 	}

@@ -6,6 +6,7 @@
 package plan
 
 import (
+	"cmp"
 	"io/fs"
 	"time"
 )
@@ -51,8 +52,9 @@ func (l *Local) HasSameStat(other *Local) bool {
 type Stored struct {
 	Path    string
 	Version uint64
-	ETag    string
-	Size    int64
+	// ETag and Digest are those of client.FileInfo.
+	ETag, Digest string
+	Size         int64
 	// Mode has the type, and if HasMode also the permissions.
 	Mode    fs.FileMode
 	HasMode bool
@@ -62,12 +64,15 @@ type Stored struct {
 	Attributes map[string]string
 }
 
+// getContentID is equal only for equal content, unlike an MD5. Every put has a digest, so none can imitate a file without one.
+func (s *Stored) getContentID() string { return cmp.Or(s.Digest, "etag:"+s.ETag) }
+
 // Base is a local state and a stored version that have the same content.
 type Base struct {
 	Local   Local
 	Version uint64
-	// ETag is empty if it is unknown.
-	ETag       string
+	// ContentID is that of the stored file, or empty if it is unknown. An earlier release has recorded its ETag instead.
+	ContentID  string
 	StoredMode fs.FileMode
 }
 
@@ -95,6 +100,8 @@ type File struct {
 	// ReplacedParentCount is the number of innermost parent directories that are absent, or are not the recorded ones.
 	ReplacedParentCount int
 	Comparison          Comparison
+	// IsRepeatedCreation is set by ResolveIntent if an interrupted upload may have created the file, which is not stored now.
+	IsRepeatedCreation bool
 	// Action is set by Policy.PlanTree.
 	Action Action
 	// ReplacedName is set by Policy.PlanTree if the file is at or below a name that changes its type.

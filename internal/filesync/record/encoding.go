@@ -48,6 +48,6 @@ func codeBase(base *plan.Base, c *codec.Codec) {
 	c.Bool(&base.Local.IsRecent)
 	c.Array(base.Local.Digest[:])
 	codec.Uint(c, &base.Version)
-	c.String(&base.ETag)
+	c.String(&base.ContentID)
 	codec.Uint(c, &base.StoredMode)
 }

@@ -85,7 +85,7 @@ func runForLegacyFormats(t *testing.T, check func(t *testing.T, location Locatio
 
 // decideFile returns the action for f while the stored file is unchanged.
 func decideFile(f *plan.File, policy plan.Policy) plan.Action {
-	f.Stored = &plan.Stored{Version: f.Base.Version, ETag: f.Base.ETag, Mode: f.Base.StoredMode}
+	f.Stored = &plan.Stored{Version: f.Base.Version, ETag: f.Base.ContentID, Mode: f.Base.StoredMode}
 	return policy.DecideFile(f)
 }
 
@@ -103,7 +103,7 @@ func TestLegacyRecordMovesIntoTheWorkingCopy(t *testing.T) {
 		base := files["sub/scene"].Base
 		require.Equal(t, plan.Timestamp{Seconds: 1_700_000_000, Nanoseconds: 250e6}, base.Local.ModTime)
 		require.Equal(t, plan.Digest(xxh3.HashString128("sub/scene").Bytes()), base.Local.Digest)
-		require.Equal(t, fmt.Sprintf("%x", md5.Sum([]byte("sub/scene"))), base.ETag)
+		require.Equal(t, fmt.Sprintf("%x", md5.Sum([]byte("sub/scene"))), base.ContentID)
 		require.Equal(t, fs.ModeSymlink, files["link"].Type)
 		require.Equal(t, plan.Transfer, decideFile(files["sub/scene"], plan.Policy{IsUpload: true}))
 

@@ -2,7 +2,6 @@ package record
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -149,7 +148,7 @@ func TestTrashKeepsLateWritesBeyondItsRetention(t *testing.T) {
 		require.NoError(t, os.Chtimes(root+"/"+name, modTime, modTime))
 		state, err := localfs.StatFile(root + "/" + name)
 		require.NoError(t, err)
-		state.Digest = localfs.HashContent(root+"/"+name, 0, io.Discard)
+		state.Digest = localfs.HashContent(root+"/"+name, 0)
 		trashPath, err := (&Trash{root: root}).ReservePath(root+"/"+name, retention, state)
 		require.NoError(t, errors.Join(err, os.Rename(root+"/"+name, trashPath)))
 		return trashPath

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -236,7 +235,7 @@ func isModified(path string, states []plan.Local, readsContent bool) bool {
 	for _, state := range states {
 		isEqual := state.Size == current.Size && state.ModTime == current.ModTime
 		if state.Size == current.Size && state.Digest != (plan.Digest{}) && (readsContent || !isEqual) {
-			isEqual = localfs.HashContent(path, 0, io.Discard) == state.Digest
+			isEqual = localfs.HashContent(path, 0) == state.Digest
 		}
 		if isEqual {
 			return false

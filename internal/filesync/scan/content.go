@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/filesync/plan"
 	"github.com/picoleta/ostraka/internal/filesync/storedtree"
@@ -22,7 +23,7 @@ const parallelReadCount = 8
 // ReadDigests sets Local.Digest of each selected file. That of an unreadable file stays unknown, so it counts as edited.
 func ReadDigests(ctx context.Context, files []*plan.File, isSelected func(*plan.File) bool) error {
 	return readFiles(ctx, files, isSelected, func(_ context.Context, file *plan.File) error {
-		hashLocalFile(file, io.Discard)
+		hashLocalFile(file)
 		return nil
 	})
 }
@@ -32,7 +33,7 @@ func (p *Pair) CompareContents(ctx context.Context, files []*plan.File, policy p
 	isUncertain := func(file *plan.File) bool { return policy.NeedsDigest(file) || policy.NeedsComparison(file) }
 	return readFiles(ctx, files, isUncertain, func(ctx context.Context, file *plan.File) error {
 		if policy.NeedsDigest(file) {
-			hashLocalFile(file, io.Discard)
+			hashLocalFile(file)
 		}
 		if !policy.NeedsComparison(file) {
 			return nil
@@ -58,38 +59,59 @@ func readFiles(
 	return cmp.Or(readers.Wait(), ctx.Err())
 }
 
+// hasEqualContent downloads the stored file unless its digest or a different MD5 decides.
 func (p *Pair) hasEqualContent(ctx context.Context, file *plan.File) (bool, error) {
-	if isMD5 := !strings.Contains(file.Stored.ETag, "-"); isMD5 {
-		hash := md5.New()
-		return hashLocalFile(file, hash) && hex.EncodeToString(hash.Sum(nil)) == file.Stored.ETag, nil
+	stored, md5Hash := file.Stored, md5.New()
+	isOnePiece := !strings.Contains(stored.ETag, "-")
+	md5Input := io.Discard
+	if isOnePiece && stored.Digest == "" {
+		md5Input = md5Hash
 	}
-	if file.Local.Digest == (plan.Digest{}) && !hashLocalFile(file, io.Discard) {
+	digest := computeLocalDigest(file, md5Input)
+	switch {
+	case digest == "":
+		return false, nil
+	case digest == stored.Digest:
+		return true, nil
+	case isOnePiece && (stored.Digest != "" || hex.EncodeToString(md5Hash.Sum(nil)) != stored.ETag):
 		return false, nil
 	}
-	digest, err := p.hashStoredFile(ctx, file.Stored)
-	return digest == file.Local.Digest, err
+	storedDigest, err := p.computeStoredDigest(ctx, stored)
+	return digest == storedDigest, err
 }
 
-// hashLocalFile sets file.Local.Digest, copies the content to output, and reports whether it could read it.
-func hashLocalFile(file *plan.File, output io.Writer) bool {
-	file.Local.Digest = localfs.HashContent(file.LocalPath, file.Type, output)
-	return file.Local.Digest != plan.Digest{}
+func hashLocalFile(file *plan.File) {
+	file.Local.Digest = localfs.HashContent(file.LocalPath, file.Type)
 }
 
-// hashStoredFile returns the zero Digest if the path no longer has the listed version.
-func (p *Pair) hashStoredFile(ctx context.Context, stored *plan.Stored) (plan.Digest, error) {
+// computeLocalDigest also sets file.Local.Digest, and copies the content to output. It returns "" for an unreadable file.
+func computeLocalDigest(file *plan.File, output io.Writer) string {
+	file.Local.Digest = plan.Digest{}
+	content, err := localfs.OpenContent(file.LocalPath, file.Type)
+	if err != nil {
+		return ""
+	}
+	defer content.Close()
+	hash := xxh3.New()
+	digest, err := engine.ComputeDigest(io.TeeReader(content, io.MultiWriter(hash, output)))
+	if err == nil {
+		file.Local.Digest = hash.Sum128().Bytes()
+	}
+	return digest
+}
+
+// computeStoredDigest returns "" if the path no longer has the listed version.
+func (p *Pair) computeStoredDigest(ctx context.Context, stored *plan.Stored) (string, error) {
 	content, err := p.Allocation.Open(ctx, stored.Path)
 	if storedtree.IsMissingFile(err) {
-		return plan.Digest{}, nil
+		return "", nil
 	}
 	if err != nil {
-		return plan.Digest{}, err
+		return "", err
 	}
 	defer io.Closer(content).Close()
 	if content.GetInfo().Version != stored.Version {
-		return plan.Digest{}, nil
+		return "", nil
 	}
-	hash := xxh3.New()
-	_, err = content.WriteTo(hash)
-	return hash.Sum128().Bytes(), err
+	return engine.ComputeDigest(content)
 }

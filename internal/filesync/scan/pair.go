@@ -82,7 +82,7 @@ func (p *Pair) NewStoredFile(info *client.FileInfo) *plan.File {
 		file.Name = strings.TrimSuffix(file.Name, "/")
 	}
 	file.Stored = &plan.Stored{
-		Path: info.Path, Version: info.Version, ETag: info.ETag, Size: info.Size,
+		Path: info.Path, Version: info.Version, ETag: info.ETag, Digest: info.Digest, Size: info.Size,
 		Mode: metadata.Mode, HasMode: metadata.HasMode, Attributes: info.Attributes,
 	}
 	if !metadata.ModTime.IsZero() {

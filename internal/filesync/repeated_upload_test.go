@@ -1,0 +1,73 @@
+package filesync
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/plan"
+	"github.com/picoleta/ostraka/internal/filesync/record"
+)
+
+// interruptUpload leaves the record of a command that was killed before it saved a result. It has stored all files except "pending".
+func (f *treeFixture) interruptUpload() {
+	f.storeFiles("earlier", "stored")
+	f.deleteStored("stored")
+	f.writeFiles("frame", "consumed", "pending", "stored")
+	require.NoError(f, os.Mkdir(filepath.Join(f.directory, "shots"), 0o755))
+	recordPath := filepath.Join(f.directory, record.DirectoryName, "record.db")
+	var intents []byte
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, func() {
+		var err error
+		intents, err = os.ReadFile(recordPath)
+		require.NoError(f, err)
+		require.NoError(f, os.Rename(filepath.Join(f.directory, "pending"), filepath.Join(f.directory, "shots/pending")))
+	}))
+	require.NoError(f, os.Rename(filepath.Join(f.directory, "shots/pending"), filepath.Join(f.directory, "pending")))
+	require.NoError(f, os.WriteFile(recordPath, intents, 0))
+	f.deleteStored("consumed")
+}
+
+func (f *treeFixture) deleteStored(name string) {
+	_, err := f.allocation.Delete(f.Context(), "tree/"+name, client.DeleteOptions{})
+	require.NoError(f, err)
+}
+
+func (f *treeFixture) requireNotStored(name string) {
+	_, err := f.allocation.Stat(f.Context(), "tree/"+name)
+	require.ErrorIs(f, err, client.ErrNotFound, name)
+}
+
+func testRepeatedUploadRestoresNoDeletedFile(f *treeFixture) {
+	require.NoError(f, f.allocation.UpdateSettings(f.Context(), client.SettingsUpdate{LastWriterWins: new(true)}))
+	f.interruptUpload()
+	for range 2 {
+		require.Equal(f, 1, f.transferTree(plan.Policy{IsUpload: true}, nil))
+		f.requireNotStored("consumed")
+		f.requireStored("pending", "frame")
+	}
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true, Force: true}, nil))
+	f.requireStored("consumed", "frame")
+}
+
+func testRepeatedAtomicUploadRestoresNoDeletedFile(f *treeFixture) {
+	f.interruptUpload()
+	publishTree := func() error {
+		_, err := Put(f.Context(), f.allocation, f.directory, "tree", PutOptions{
+			Options: f.makeOptions(plan.Policy{}, nil), IsAtomic: true, StartedAt: time.Now(),
+			BeginTree: func() context.Context { return f.Context() },
+		})
+		return err
+	}
+	for range 2 {
+		require.ErrorIs(f, publishTree(), client.ErrConflict)
+		f.requireNotStored("consumed")
+	}
+	require.NoError(f, os.Remove(filepath.Join(f.directory, "consumed")))
+	require.NoError(f, publishTree())
+	f.requireStored("pending", "frame")
+}
