@@ -13,4 +13,4 @@ Otherwise it keeps its data until an admin decides.
 
 **Tests.** `TestTentativeBatchOfAnotherLineageIsKept`, `TestRolledBackTentativeBatchIsReleased`, and the mutant `lost-tail-is-released`.
 
-**Cost.** A node also waits for an admin if it alone received an interrupted write, four members restarted before the recovery, and it left its slot without catching up.
+**Cost.** The first rule also kept an ordinary interrupted write after a power cut. It now covers [only a batch that others provably stored](power-cut-blocked-release.md).

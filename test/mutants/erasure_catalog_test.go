@@ -23,6 +23,12 @@ var _ = registerMutants([]mutant{
 	{"lost-tail-is-released", "internal/node/repair.TestTentativeBatchOfAnotherLineageIsKept", []edit{
 		{"node/rebuild/release_tail.go", "restartCount <= toleratedOldDiskCount", "true"},
 	}},
+	{"interrupted-deletion-is-kept", "internal/node/repair.TestRolledBackTentativeBatchIsReleased", []edit{
+		{"node/rebuild/release_tail.go", "len(tentative.InlineBlobs) == 0", "false"},
+	}},
+	{"interrupted-save-is-kept", "internal/node/repair.TestRolledBackTentativeBatchIsReleased", []edit{
+		{"node/rebuild/release_tail.go", "version <= l.CertifiedVersion", "l.HasTail"},
+	}},
 	{"unchecked-replica-releases", "internal/node/repair.TestUncheckedReplicaDeletesNoSpreadContent", []edit{
 		{"node/gc/data_allocations.go", "c.repairer.ExpediteFirstCheck(owner)", "false"},
 	}},

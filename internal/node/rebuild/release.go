@@ -35,6 +35,8 @@ type Release struct {
 	Committed history.Head
 	// HasTail means that the node has a further batch, which may be acknowledged. The members must have decided its version.
 	HasTail bool
+	// CertifiedVersion is the last version that the node's certificate covers.
+	CertifiedVersion uint64
 	// Store has the fragments, of which the slot's member gets those that it lacks. If it is nil, that member must lack none.
 	Store kv.Store
 }

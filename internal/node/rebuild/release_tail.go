@@ -13,12 +13,12 @@ import (
 // toleratedOldDiskCount members with old disks cannot make a recovery miss an acknowledged batch.
 const toleratedOldDiskCount = cluster.MemberCount - cluster.WriteQuorum
 
-// checkTail detects members that may have lost a tentative batch of the node, instead of rolling it back.
-// A pruned history has no such evidence.
+// checkTail detects members that may have lost a certified batch of the node, instead of rolling it back. A pruned history has no such
+// evidence. Nor has a batch without a certificate: a power cut leaves the same disks if it interrupts a write that only this node got.
 func (l *Release) checkTail(done func(error)) {
 	var tail [][]byte
-	for l.HasTail && l.Store != nil {
-		record, isFound := history.LoadRecord(l.Store, l.Allocation, l.Committed.Version+uint64(len(tail))+1)
+	for version := l.Committed.Version + 1; version <= l.CertifiedVersion && l.Store != nil; version++ {
+		record, isFound := history.LoadRecord(l.Store, l.Allocation, version)
 		if !isFound {
 			break
 		}
@@ -47,6 +47,10 @@ func (l *Release) checkRollback(encodedTentative, encodedDecided []byte) error {
 	tentative, err := history.ParseBatch(encodedTentative)
 	if err != nil {
 		return err
+	}
+	// Such a batch arrives with its certificate, which therefore does not show that any other member had it.
+	if len(tentative.InlineBlobs) == 0 {
+		return nil
 	}
 	decided, err := history.ParseBatch(encodedDecided)
 	if err != nil {

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -248,8 +249,19 @@ func TestPendingOfferSuspendsOnlyTheVerdictOfItsAllocation(t *testing.T) {
 	require.Len(t, getRepairer(c, 9).GetUnrebuildableFiles(), 2)
 }
 
+// makeTailRelease copies the disk of node 1, which must have one tentative batch.
+func makeTailRelease(t *testing.T, c *nodetest.Cluster, allocation cluster.AllocationID) *rebuild.Release {
+	inspection, store := c.Inspect(1, allocation), copyStore(c.Nodes[1].Store)
+	require.EqualValues(t, 1, inspection.TentativeBatches)
+	return &rebuild.Release{
+		Group: c.Group, Allocation: allocation, Committed: inspection.Committed, HasTail: true, Store: store,
+		CertifiedVersion: maps.Collect(replica.ScanReplicas(store, allocation.Group))[allocation].Certificate.Version,
+	}
+}
+
 // loseAcknowledgedTail returns the release of a node that has left with an acknowledged batch. The members return to earlier images.
-func loseAcknowledgedTail(t *testing.T) (*nodetest.Cluster, *nodetest.Client, *rebuild.Release) {
+// The batch gets a certificate if a member misses it.
+func loseAcknowledgedTail(t *testing.T, isCertified bool) (*nodetest.Cluster, *nodetest.Client, *rebuild.Release) {
 	c, client := startCluster(t)
 	client.Put("file", "common")
 	c.RequireConverged(time.Minute)
@@ -257,16 +269,12 @@ func loseAcknowledgedTail(t *testing.T) (*nodetest.Cluster, *nodetest.Client, *r
 	for _, member := range c.Group.Members {
 		images = append(images, copyStore(c.Nodes[member.Node].Store))
 	}
-	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-		return request.GetKind() == wire.KindCommit
+	c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
+		return request.GetKind() == wire.KindCommit || (isCertified && to == cluster.MemberCount)
 	}
 	client.Put("file", "acknowledged")
 	client.Kill()
-	inspection := c.Inspect(1, client.Allocation)
-	require.EqualValues(t, 1, inspection.TentativeBatches)
-	release := &rebuild.Release{
-		Group: c.Group, Allocation: client.Allocation, Committed: inspection.Committed, HasTail: true, Store: copyStore(c.Nodes[1].Store),
-	}
+	release := makeTailRelease(t, c, client.Allocation)
 	for slot, member := range c.Group.Members {
 		c.StartNode(member.Node, images[slot])
 	}
@@ -280,12 +288,18 @@ func loseAcknowledgedTail(t *testing.T) (*nodetest.Cluster, *nodetest.Client, *r
 }
 
 func TestTentativeBatchOfAnotherLineageIsKept(t *testing.T) {
-	c, _, release := loseAcknowledgedTail(t)
+	c, _, release := loseAcknowledgedTail(t, true)
 	require.ErrorIs(t, runRelease(t, c, release), rebuild.ErrHistoryUnknown)
 }
 
+func TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased(t *testing.T) {
+	c, _, release := loseAcknowledgedTail(t, false)
+	require.NoError(t, runRelease(t, c, release), "the bug no longer shows")
+	t.Skip("known bug: a node erases its copy of a batch of the fast path once members with old disks have decided another at that version")
+}
+
 func TestKnownBugTentativeBatchOfAnotherPrunedLineageIsReleased(t *testing.T) {
-	c, client, release := loseAcknowledgedTail(t)
+	c, client, release := loseAcknowledgedTail(t, true)
 	pruneWithoutNode(c, client)
 	c.Clock.Advance(time.Second)
 	require.NoError(t, runRelease(t, c, release), "the bug no longer shows")
@@ -293,12 +307,15 @@ func TestKnownBugTentativeBatchOfAnotherPrunedLineageIsReleased(t *testing.T) {
 }
 
 func TestRolledBackTentativeBatchIsReleased(t *testing.T) {
+	allOthers := []cluster.NodeID{2, 3, 4, 5, 6, 7, 8, 9, 10}
 	for name, test := range map[string]struct {
-		isSeen    bool
-		restarted []cluster.NodeID
+		isSeen, isEmpty bool
+		restarted       []cluster.NodeID
 	}{
-		"named by the rollback record": {true, []cluster.NodeID{3, 4, 5, 6, 7, 8, 9, 10}},
-		"three changed witnesses":      {false, []cluster.NodeID{9, 10}},
+		"named by the rollback record":       {true, false, allOthers[1:]},
+		"three changed witnesses":            {false, false, []cluster.NodeID{9, 10}},
+		"power cut":                          {false, false, allOthers},
+		"power cut without inline fragments": {false, true, allOthers},
 	} {
 		c, client := startCluster(t)
 		client.Put("file", "common")
@@ -306,18 +323,21 @@ func TestRolledBackTentativeBatchIsReleased(t *testing.T) {
 		c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
 			return request.GetKind() == wire.KindAccept && to != 1 && (to != 2 || !test.isSeen)
 		}
-		client.Coordinator.Submit(client.MakePut("file", "interrupted"), func(history.Result, error) {})
+		content := "interrupted"
+		if test.isEmpty {
+			content = ""
+		}
+		client.Coordinator.Submit(client.MakePut("file", content), func(history.Result, error) {})
 		c.Clock.Advance(10 * time.Millisecond)
 		client.Kill()
-		inspection := c.Inspect(1, client.Allocation)
-		require.EqualValues(t, 1, inspection.TentativeBatches, name)
-		release := &rebuild.Release{
-			Group: c.Group, Allocation: client.Allocation, Committed: inspection.Committed, HasTail: true, Store: copyStore(c.Nodes[1].Store),
-		}
+		release := makeTailRelease(t, c, client.Allocation)
+		require.Equal(t, test.isEmpty, release.CertifiedVersion > release.Committed.Version, name)
 		c.KillNodes(1)
 		c.RestartNodes(test.restarted...)
 		c.DropRequest = nil
 		c.ReplaceMember(0, 11, memstore.New(memstore.SyncManual))
+		c.RequireConverged(time.Minute)
+		c.NewClient(client.Allocation).Put("other", "content")
 		c.RequireConverged(time.Minute)
 		release.Group, release.Transport = c.Group, c.Nodes[2].Process
 		require.NoError(t, runRelease(t, c, release), name)

@@ -44,7 +44,7 @@ func (c *releaseChecker) checkReplica(ctx context.Context, allocation cluster.Al
 	store := c.server.disk.store
 	for slot := range (replica.LoadEarlierSlots(store, allocation) | 1<<header.Slot).All() {
 		release := rebuild.Release{Allocation: allocation, Slot: slot, Committed: inventory.Summarize(header).Committed, Store: store}
-		release.HasTail = len(header.TailWithoutFragments) > 0
+		release.HasTail, release.CertifiedVersion = len(header.TailWithoutFragments) > 0, header.Certificate.Version
 		if err := c.checkRelease(ctx, release); err != nil {
 			return err
 		}
