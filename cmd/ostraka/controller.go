@@ -36,7 +36,7 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.RestoreFrom, "restore-from", "",
 		"`file` of 'ostraka cluster backup' from which controllers with empty data directories start")
 	flags.StringVar(&config.TrustedKeyID, "trusted-key", "",
-		"`ID` of an admin key that may remove lost nodes while fewer than 6 nodes have been heard")
+		"`ID` of an admin key that may remove lost nodes while too few have been heard to know the revocations")
 	var dashboardOptions dashboardFlags
 	dashboardOptions.addFlags(command)
 	requireFlags(command, "name", "data-dir", "secrets-file", "listen", "peers")

@@ -227,6 +227,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Spread content was deleted on an unchecked member's list](release-from-unchecked-replica.md)
 - [The first write to a paused home replaced a later save](first-write-to-a-paused-home.md)
 - [A node that had left erased a batch that the members had lost](lost-tail-was-released.md)
+- [A power cut kept a replaced node from releasing its slot](power-cut-blocked-release.md)
 - [A repeated copy forgot the conflict of its first attempt](repeated-copy-forgot-conflict.md)
 - [The result of a repetition expired with its first attempt](repetition-result-expires-early.md)
 - [A new kind of change was permitted to users by default](rights-were-a-deny-list.md)
@@ -276,6 +277,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A full disk deleted the only copy of an edit from the trash](full-disk-emptied-edit-from-trash.md)
 - [A pause just after an accept hid the age of the first request](first-request-lost-its-arrival-time.md)
 - [The controllers relied on a state that lacked an acknowledged change](recorders-and-verifiers.md)
+- [A revocation needed all but three nodes](revocation-needed-all-but-three-nodes.md)
+- [A recovery ended without a new group](recovery-ended-without-a-new-group.md)
 - [The deletion of a lost allocation ignored its locked snapshots](lost-allocation-ignored-locks.md)
 - [An empty controller filled its own filesystem](new-raft-log-space.md)
 - [A repeated overwrite was refused in a busy bucket](repetition-outlasted-logs.md)

@@ -20,7 +20,7 @@ It still changes no group with too few heard members, and places no allocation t
 |---|---|
 | Half of the nodes record, and half verify | It acknowledges more in a large cluster. But a group with 8 heard members would no longer serve in a recovery, and `--trusted-key` would be needed with more than 5 nodes left. Both are promises |
 | Up to 8 verify, and all but 5 record | Built first. It still moved the limit of `--trusted-key`, for little gain |
-| 6 verify, and all but 3 record (chosen) | Nothing waits longer. A revocation applies at once in any case, so the cost is its exit code |
+| 6 verify, and all but 3 record | Nothing waits longer. Chosen first, and [wrong for a large cluster](revocation-needed-all-but-three-nodes.md) |
 
 An earlier attempt required 5 members within 4 s, and failed twice on a loaded machine. Its client waited for every member before it repeated any request, so one silent member kept those that had refused from being asked again.
 That is a possible cause, and was not shown to be the actual one. Each member is now asked on its own, and members that are up and merely slow get 20 s.
@@ -34,10 +34,9 @@ and `TestNamingNeedsAWriteQuorum` run the real code. Each threshold has a mutant
 
 **Cost.** No format changes.
 
-- With over 3 nodes down, in a cluster of any size, a revocation or a reduction of grants applies, but reports an unknown outcome after 5 s.
+- With over 3 nodes down, or from 20 nodes on over a quarter, a revocation or a reduction of grants applies, but reports an unknown outcome after 5 s.
 - With 4 of 10 nodes down, so do other changes of keys, and the creation of an allocation. Saves are refused then too.
 - A pause or resumption of repair needs 5 of 10 nodes. It has no margin for old disks: with one, a pause beside five stopped nodes failed, which is when an operator needs it.
 - From 11 nodes on, each creation and deletion of an allocation waits for a round of syncs on 8 or more nodes. Before, only the first allocation of a group did. The time was not measured.
 
-**What remains.** A recovery ends with 5 unreported nodes. If 3 members of a new group were down at its creation, and 2 return with old disks, those 5 can be the only ones to know the group
-(`TestKnownBugTwoOldDisksAndFiveAbsentMembersHideANewGroup`). Ending with at most 4 would close that, but breaks the promised wait. Requiring 8 members would fail creations beside 3 down nodes.
+A last case is in [its own entry](recovery-ended-without-a-new-group.md).

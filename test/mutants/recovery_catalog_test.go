@@ -3,15 +3,17 @@
 package mutants
 
 const (
-	historyFile            = "controlplane/state/history.go"
-	controllerRecoveryFile = "controlplane/recovery/confirmation.go"
-	groupConfirmationFile  = "controlplane/recovery/confirmation.go"
-	recoveryQuorumFile     = "controlplane/recovery/quorum.go"
-	recordersFile          = "controlplane/recovery/recorders.go"
-	phaseFile              = "controlplane/recovery/phase.go"
-	verdictFile            = "controlplane/recovery/verdicts.go"
-	verificationFile       = "controlplane/recovery/verification.go"
-	mergeFile              = "controlplane/recovery/merge.go"
+	historyFile             = "controlplane/state/history.go"
+	controllerRecoveryFile  = "controlplane/recovery/confirmation.go"
+	groupConfirmationFile   = "controlplane/recovery/confirmation.go"
+	recoveryQuorumFile      = "controlplane/recovery/quorum.go"
+	recordersFile           = "controlplane/recovery/recorders.go"
+	revocationRecordersFile = "controlplane/recovery/revocation_recorders.go"
+	hiddenRevocationTest    = "test/model/controllers.TestLargeClusterHidesNoAcknowledgedRevocation"
+	phaseFile               = "controlplane/recovery/phase.go"
+	verdictFile             = "controlplane/recovery/verdicts.go"
+	verificationFile        = "controlplane/recovery/verification.go"
+	mergeFile               = "controlplane/recovery/merge.go"
 
 	oldControllerTest     = "internal/controlplane/server.TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes"
 	recoverySchedulesTest = "test/model/controllers.TestRecoverySchedules"
@@ -67,8 +69,16 @@ var _ = registerMutants([]mutant{
 		{"controlplane/recovery/catalog.go", "len(latest) == 1", "len(latest) >= 1"},
 	}},
 	{"old-disks-hide-a-change", hiddenChangeTest, []edit{{recordersFile, "maxForgetfulRecorders = 2", "maxForgetfulRecorders = 1"}}},
-	{"revocation-with-few-recorders", hiddenChangeTest, []edit{
-		{recordersFile, "countRecorders(s, countExpectedNodes(s), maxForgetfulRecorders)", "CountRequiredRecorders(s)"},
+	{"revocation-with-few-recorders", hiddenRevocationTest, []edit{
+		{revocationRecordersFile, "nodeCount-GetAbsenceLimit(s)", "nodeCount-GetAbsenceLimit(s)-1"},
+	}},
+	{"revocation-with-few-members", hiddenRevocationTest, []edit{{revocationRecordersFile, "count > maxAbsentMemberCount", "false"}}},
+	{"absence-limit-ignores-growth", hiddenRevocationTest, []edit{{revocationRecordersFile, "s.Header.AbsenceLimit == 0", "true"}}},
+	{"seven-members-verify", hiddenRevocationTest, []edit{
+		{revocationRecordersFile, ">= earlyConfirmationCount", ">= cluster.WriteQuorum"},
+	}},
+	{"unknown-group-is-not-awaited", "internal/controlplane/server.TestTwoOldDisksAndFiveAbsentMembersHideNoNewGroup", []edit{
+		{recoveryQuorumFile, "countGroups(s) < s.Header.Recovery.GroupCount", "false"},
 	}},
 	{"pause-with-few-recorders", hiddenChangeTest, []edit{{recordersFile, "UnreportedNodes(s), 0)", "UnreportedNodes(s), -1)"}}},
 	{"creation-without-recorders", hiddenChangeTest, []edit{{recordersFile, "count > cluster.WriteQuorum", "false"}}},

@@ -43,6 +43,8 @@ type Counters struct {
 	Scrub   uint64            `json:"scrub"`
 	// NodeCount includes the removed nodes. It tells controllers without a state how many nodes to wait for.
 	NodeCount int `json:"node_count,omitempty"`
+	// GroupCount includes the deleted groups. It tells a recovery that it lacks a group of which this node is no member.
+	GroupCount int `json:"group_count,omitempty"`
 }
 
 // NodeDelta is the part of a MapDelta that only a node gets, for its RecoveryRecord.

@@ -27,6 +27,8 @@ func StartIncarnation(t *state.Transaction,
 	stored := t.Nodes.Get(node.ID)
 	if stored != nil {
 		node.State = stored.State
+	} else {
+		recovery.KeepAbsenceLimit(t)
 	}
 	recorded := t.Disks.Get(node.ID)
 	lostState = recovery.HasLostState(recorded, proof)

@@ -31,6 +31,7 @@ func mergePosition(t *state.Transaction, progress api.Progress) (hasBegun bool) 
 	}
 	skipIDs(&t.Header, progress.Counters)
 	t.Header.Recovery.NodeCount = max(t.Header.Recovery.NodeCount, progress.Counters.NodeCount, 1)
+	t.Header.Recovery.GroupCount = max(t.Header.Recovery.GroupCount, progress.Counters.GroupCount)
 	t.Planner = nil
 	t.PutHeader()
 	return hasBegun

@@ -31,10 +31,11 @@ func CompleteNodeDelta(s *state.State, delta *api.MapDelta, from security.Peer) 
 		}
 	}
 	maps.DeleteFunc(extra.CatalogDigests, func(group cluster.GroupID, _ uint64) bool { return isWithheld(s.Groups[group]) })
-	// No map of an unfinished recovery lowers the count that a node has recorded.
-	extra.Counters.NodeCount = len(s.Nodes)
+	// No map of an unfinished recovery lowers the counts that a node has recorded.
+	extra.Counters.NodeCount, extra.Counters.GroupCount = len(s.Nodes), countGroups(s)
 	if s.Header.Recovery.IsActive {
 		extra.Counters.NodeCount = max(len(s.Nodes), s.Header.Recovery.NodeCount)
+		extra.Counters.GroupCount = max(countGroups(s), s.Header.Recovery.GroupCount)
 	}
 	delta.ForNode = extra
 }

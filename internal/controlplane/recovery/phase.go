@@ -10,7 +10,7 @@ import (
 type Phase uint8
 
 const (
-	// PhaseUnverified follows each start of the controllers, and each proof of a lost change, until DataCount nodes have called.
+	// PhaseUnverified follows each start of the controllers, and each proof of a lost change, until the verifiers have called.
 	PhaseUnverified Phase = iota
 	// PhaseCollecting lasts while the nodes that a recovery has not heard could be the only holders of a write.
 	PhaseCollecting
@@ -90,7 +90,7 @@ var phases = [...]struct {
 func GetPhase(s *state.State) Phase {
 	h := &s.Header
 	switch {
-	case !isVerified(s) || (isCollecting(h) && countHeardNodes(s) < CountRequiredVerifiers(s)):
+	case !isVerified(s) || (isCollecting(h) && !hasHeardRevocations(s)):
 		return PhaseUnverified
 	case h.Recovery.IsActive && len(s.Nodes)+countUnlistedNodes(s) == 0:
 		// This is the restore of a backup from before the first node, which no node verifies.

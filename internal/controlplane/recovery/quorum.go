@@ -75,8 +75,16 @@ func countHeardNodes(s *state.State) (heardCount int) {
 
 // hasRecoveryQuorum reports whether a heard node knows of each write that can still be read.
 func hasRecoveryQuorum(s *state.State) bool {
-	return countExpectedNodes(s)-countHeardNodes(s) <= MaxUnreportedNodes
+	limit := MaxUnreportedNodes
+	// Only the members store the record of a group. A write quorum of them did, and some of those may have forgotten it.
+	if countGroups(s) < s.Header.Recovery.GroupCount {
+		limit = cluster.WriteQuorum - maxForgetfulRecorders - 1
+	}
+	return countExpectedNodes(s)-countHeardNodes(s) <= limit
 }
+
+// countGroups includes the deleted groups, so that it never falls within one history.
+func countGroups(s *state.State) int { return len(s.Groups) + len(s.DeletedGroups) }
 
 // IsUnreportedSinceRecovery reports whether a known node has neither been heard nor registered since the last recovery began.
 func IsUnreportedSinceRecovery(s *state.State, id cluster.NodeID) bool {

@@ -16,21 +16,15 @@ const (
 	unreportedNodeDivisor = 3
 )
 
-// CountRequiredVerifiers returns how many nodes it takes to verify the state, or to know its revocations.
-// It does not grow with the cluster, so that a group serves as soon as it can be confirmed.
-func CountRequiredVerifiers(s *state.State) int { return min(cluster.DataCount, countExpectedNodes(s)) }
+// CountMinVerifiers is a lower bound of the nodes that verify s, or any state with fewer nodes that has a group.
+func CountMinVerifiers(s *state.State) int { return min(cluster.DataCount, countExpectedNodes(s)) }
 
 // CountToleratedUnreportedNodes returns the most nodes that may be unreported while a verification denies a name or a key.
 func CountToleratedUnreportedNodes(s *state.State) int {
 	return max(cluster.WriteQuorum-1, (countExpectedNodes(s)+unreportedNodeDivisor-1)/unreportedNodeDivisor)
 }
 
-// CountRevocationRecorders returns how many nodes must record a change on which UseKeys relies: any loss of access.
-func CountRevocationRecorders(s *state.State) int {
-	return countRecorders(s, countExpectedNodes(s), maxForgetfulRecorders)
-}
-
-// CountRequiredRecorders returns how many nodes must record another change, on which only the phases with DenyKey rely.
+// CountRequiredRecorders returns how many nodes must record a change on which only the phases with DenyKey rely.
 func CountRequiredRecorders(s *state.State) int {
 	return countRecorders(s, CountToleratedUnreportedNodes(s), maxForgetfulRecorders)
 }
@@ -51,5 +45,5 @@ func CountCatalogRecorders(s *state.State) int {
 
 func countRecorders(s *state.State, maxUnreportedCount, forgetfulCount int) int {
 	nodeCount := countExpectedNodes(s)
-	return min(nodeCount, min(maxUnreportedCount, nodeCount-CountRequiredVerifiers(s))+forgetfulCount+1)
+	return min(nodeCount, min(maxUnreportedCount, nodeCount-CountMinVerifiers(s))+forgetfulCount+1)
 }

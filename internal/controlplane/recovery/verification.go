@@ -11,7 +11,7 @@ import (
 )
 
 // After a start of the controllers, nothing is issued or answered that a lost change could contradict. Nodes lift that in two steps.
-// The state is verified once DataCount of them have not contradicted it: processes can then register, and known names resolve.
+// The state is verified once those of revocation_recorders.go have not contradicted it: processes can register, and known names resolve.
 // It denies a name once the nodes that have not submitted their records cannot be the only ones to know of a creation.
 // It is complete once they cannot be the only ones to know of any acknowledged write, or of the epoch that decided it.
 
@@ -123,7 +123,8 @@ func (v *Verifiers) verifiesState(s *state.State) bool {
 			positionCount++
 		}
 	}
-	return isVerified(s) || min(callerCount, positionCount+maxEmptyVerifiers) >= CountRequiredVerifiers(s)
+	return isVerified(s) || min(callerCount, positionCount+maxEmptyVerifiers) >= CountRequiredVerifiers(s) ||
+		hasVerifyingGroup(s, func(id cluster.NodeID, _ *cluster.Group) bool { return v.nodes[id].hasRecords })
 }
 
 // evaluateCompleteness also reports whether a heard node has recorded each acknowledged creation of a group or a name.

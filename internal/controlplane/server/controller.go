@@ -31,7 +31,7 @@ type Config struct {
 	// ReplaceAfter is how long a node may stay down before other nodes take its slots. The default is DefaultReplaceAfter.
 	ReplaceAfter time.Duration
 	// TrustedKeyID names an admin key that may remove nodes while too few have been heard to show that it is not revoked.
-	// It is off by default, because a restored state accepts revoked keys. Set it only while fewer than six nodes are left:
+	// It is off by default, because a restored state accepts revoked keys. Set it only while too few nodes are left:
 	// journal/recovery-without-force.md.
 	TrustedKeyID string
 	// Monitor, if set, serves the process's metrics and readiness.

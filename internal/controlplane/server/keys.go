@@ -102,9 +102,9 @@ func (c *controller) updateGrants(ctx context.Context, _ caller, request *api.Gr
 	}
 	// Any earlier reduction counts, because the repetition of a request reduces nothing.
 	if key.ReductionCount > 0 {
-		return key, c.syncChange(ctx, recovery.CountRevocationRecorders)
+		return key, c.syncChange(ctx, revocationRecorders)
 	}
-	return key, c.syncChange(ctx, recovery.CountRequiredRecorders)
+	return key, c.syncChange(ctx, keyRecorders)
 }
 
 func updateGrants(t *state.Transaction, request *api.GrantUpdate) (_ api.Key, err error) {

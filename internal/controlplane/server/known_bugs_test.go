@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,28 +49,6 @@ func TestKnownBugModifiedNodeRevokesAKey(t *testing.T) {
 	c.restartNodes(nodes...)()
 	require.ErrorIs(t, getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound, "the bug no longer shows")
 	t.Skip("known bug: a recovery accepts one node's unsigned record of a revocation")
-}
-
-func TestKnownBugTwoOldDisksAndFiveAbsentMembersHideANewGroup(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(3 + largeClusterRecorderCount)
-	images := map[*testNode]memoryDisk{}
-	for _, node := range nodes {
-		images[node] = node.disk.copyImage()
-	}
-	rollBack := c.copyOnlyController()
-	film := c.createAllocation("film")
-	members, others := splitMembers(nodes, c.fetchGroup(film.ID.Group))
-	rollBack(nodes...)
-	// Three members stand for those that were down at the creation, and two have old disks.
-	for _, member := range members[:5] {
-		member.disk = images[member]
-	}
-	c.restartNodes(slices.Concat(members[:5], others)...)()
-	waitUntil(t, c.isCurrent)
-	require.ErrorIs(t, getError(c.admin.ReloadAllocation(t.Context(), film.Name)), api.ErrNotFound, "the bug no longer shows")
-	t.Skip("known bug: a recovery ends without 5 nodes, which can be the only ones to know a group that 7 members have recorded")
 }
 
 func TestKnownBugImageFromBeforeTheFirstNodeKeepsTheKeysOfARevokedKey(t *testing.T) {

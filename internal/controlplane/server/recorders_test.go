@@ -1,14 +1,19 @@
 package server
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // hideChange has change acknowledged by the nodes after the first outdatedCount. It then starts an earlier image of the controller
@@ -29,6 +34,17 @@ func (c *testCluster) hideChange(nodes []*testNode, outdatedCount int, change fu
 		waitForOutdated()
 		waitUntil(c.t, c.isCurrent)
 	}
+}
+
+func (c *testCluster) fetchHeader() (header state.Header) {
+	content, err := c.admin.FetchBackup(c.t.Context())
+	require.NoError(c.t, err)
+	reader, err := gzip.NewReader(bytes.NewReader(content))
+	require.NoError(c.t, err)
+	var backup struct{ Records map[string]json.RawMessage }
+	require.NoError(c.t, json.NewDecoder(reader).Decode(&backup))
+	require.NoError(c.t, json.Unmarshal(backup.Records[state.HeaderKey], &header))
+	return header
 }
 
 func TestTwoOldDisksHideNoCreation(t *testing.T) {
@@ -127,4 +143,42 @@ func TestChangeOfANameInAKnownGroupNeedsRecorders(t *testing.T) {
 	for range cap(results) {
 		require.ErrorIs(t, <-results, api.ErrOutcomeUnknown)
 	}
+}
+
+func TestTwoOldDisksAndFiveAbsentMembersHideNoNewGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(3 + largeClusterRecorderCount)
+	images := map[*testNode]memoryDisk{}
+	for _, node := range nodes {
+		images[node] = node.disk.copyImage()
+	}
+	rollBack := c.copyOnlyController()
+	film := c.createAllocation("film")
+	members, others := splitMembers(nodes, c.fetchGroup(film.ID.Group))
+	rollBack(nodes...)
+	// Three members stand for those that were down at the creation, and two have old disks.
+	for _, member := range members[:5] {
+		member.disk = images[member]
+	}
+	waitForEarly := c.restartNodes(slices.Concat(members[:5], others)...)
+	c.requireRecoveryWaits(5 + len(others))
+	require.ErrorIs(t, getError(c.admin.ReloadAllocation(t.Context(), film.Name)), api.ErrUnavailable)
+
+	members[5].catalog = []api.CatalogEntry{{Allocation: film}}
+	c.restartNodes(members[5:]...)()
+	waitForEarly()
+	waitUntil(t, c.isCurrent)
+	require.NoError(t, getError(c.admin.ReloadAllocation(t.Context(), film.Name)))
+}
+
+func TestRevocationIsAcknowledgedWhileAQuarterOfTheNodesIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes, key := c.startNodes(20), c.createKey(api.KeyOptions{})
+	waitUntil(t, func() bool { return c.fetchHeader().AbsenceLimit == len(nodes)/4 })
+	startRecorders := c.hideChange(nodes, len(nodes)/4, func() error { return c.admin.RevokeKey(t.Context(), key.ID) })
+	require.ErrorIs(t, c.tryKey(key), api.ErrUnavailable)
+	startRecorders()
+	require.ErrorIs(t, c.tryKey(key), api.ErrPermission)
 }

@@ -43,7 +43,7 @@ func (r *recoveryTimer) restart() { r.last.Store(new(time.Now())) }
 
 func (r *recoveryTimer) hasExpired() bool { return time.Since(*r.last.Load()) >= recoveryQuietPeriod }
 
-// runRecoveries advances each recovery, and applies the deferred fences, while this controller leads.
+// runRecoveries advances each recovery, applies the deferred fences and raises the absence limit, while this controller leads.
 func (c *controller) runRecoveries(ctx context.Context) error {
 	ticker := time.NewTicker(recoveryInterval)
 	defer ticker.Stop()
@@ -72,6 +72,9 @@ func (c *controller) runRecoveries(ctx context.Context) error {
 		}
 		if err := c.writeIfChanged(ctx, membership.ApplyDeferredFences); err != nil && ctx.Err() == nil {
 			c.logger.Warn("cannot apply the deferred fences", "error", err)
+		}
+		if err := c.raiseAbsenceLimit(ctx); err != nil && ctx.Err() == nil {
+			c.logger.Warn("cannot record the growth of the cluster", "error", err)
 		}
 	}
 }

@@ -24,8 +24,8 @@ import (
 const maxRecorderWait = 1200 * time.Millisecond
 
 type syncRounds struct {
-	// all waits for every running node, join for more than a verification leaves unreported, and catalog for CountCatalogRecorders.
-	all, join, catalog sharedRound
+	// all and growth wait for every running node, join for more than a verification leaves unreported, and catalog for CountCatalogRecorders.
+	all, growth, join, catalog sharedRound
 	// syncedGroupID is a LastGroupID that a catalog round has synced.
 	syncedGroupID atomic.Uint32
 }
@@ -33,24 +33,32 @@ type syncRounds struct {
 // sharedRound lets concurrent changes share a round.
 type sharedRound struct {
 	// mutex is held during a round, and guards the next two fields, which describe the last one.
-	mutex       sync.Mutex
-	startTime   time.Time
-	syncedCount int
+	mutex     sync.Mutex
+	startTime time.Time
+	recorders recorderSet
 }
 
-// runSyncRound returns the number of nodes that have synced every change from before the call.
-func (c *controller) runSyncRound(ctx context.Context, shared *sharedRound, requiredCount int) (syncedCount int) {
+// recorderSet is immutable.
+type recorderSet map[cluster.NodeID]health.TimedReport
+
+func (r recorderSet) hasNode(id cluster.NodeID) bool {
+	_, isFound := r[id]
+	return isFound
+}
+
+// runSyncRound returns the nodes that have synced every change from before the call.
+func (c *controller) runSyncRound(ctx context.Context, shared *sharedRound, requiredCount int) recorderSet {
 	callTime := time.Now()
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	if shared.startTime.After(callTime) {
-		return shared.syncedCount
+		return shared.recorders
 	}
 	shared.startTime = time.Now()
 	requests := etcdmember.ReadState(c.mirror, c.listSyncRequests)
 	// Other callers may use the result, so this one's cancellation must not end the round.
-	shared.syncedCount = len(c.health.Reports.CollectFirstReports(context.WithoutCancel(ctx), requests, requiredCount).Reports)
-	return shared.syncedCount
+	shared.recorders = c.health.Reports.CollectFirstReports(context.WithoutCancel(ctx), requests, requiredCount).Reports
+	return shared.recorders
 }
 
 // listSyncRequests omits the nodes without a heartbeat, whose registrations may wait for this round.
@@ -91,26 +99,59 @@ func (c *controller) newUnsyncedError(cause string) error {
 }
 
 // recorderRule says how many nodes must have synced a change before it is acknowledged. The change applies in either case.
-type recorderRule func(*state.State) int
+type recorderRule struct {
+	countRecorders func(*state.State) int
+	// checkMembers may be nil.
+	checkMembers func(s *state.State, isRecorder func(cluster.NodeID) bool) error
+}
 
-// anyRecorders is for the drain and the removal of a node, which must succeed while most nodes are down.
-func anyRecorders(*state.State) int { return 0 }
+var (
+	// anyRecorders is for the drain and the removal of a node, which must succeed while most nodes are down.
+	anyRecorders        = recorderRule{countRecorders: func(*state.State) int { return 0 }}
+	pauseRecorders      = recorderRule{countRecorders: recovery.CountPauseRecorders}
+	keyRecorders        = recorderRule{countRecorders: recovery.CountRequiredRecorders}
+	revocationRecorders = recorderRule{recovery.CountRevocationRecorders, recovery.CheckRevocationMembers}
+)
+
+const recorderAdvice = "; start or remove the nodes that are down, and repeat the command"
 
 // syncChange returns once the running nodes have synced the state.
 func (c *controller) syncChange(ctx context.Context, rule recorderRule) error {
-	requiredCount := etcdmember.ReadState(c.mirror, rule)
+	requiredCount := etcdmember.ReadState(c.mirror, rule.countRecorders)
 	if err := c.waitForRecorders(max(requiredCount, etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes)+1)); err != nil {
 		return err
 	}
-	return c.checkRecorderCount(c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt), requiredCount)
+	recorders := c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt)
+	if err := c.checkRecorderCount(len(recorders), requiredCount); err != nil || rule.checkMembers == nil {
+		return err
+	}
+	if err := etcdmember.ReadState(c.mirror, func(s *state.State) error { return rule.checkMembers(s, recorders.hasNode) }); err != nil {
+		return c.newUnsyncedError(err.Error() + recorderAdvice)
+	}
+	return nil
+}
+
+// raiseAbsenceLimit has the nodes record the growth of the cluster. It starts no round that too few nodes could answer.
+func (c *controller) raiseAbsenceLimit(ctx context.Context) error {
+	limit := etcdmember.ReadState(c.mirror, func(s *state.State) int {
+		target := recovery.GetTargetAbsenceLimit(s)
+		if target == recovery.GetAbsenceLimit(s) || len(c.listSyncRequests(s)) < recovery.CountRevocationRecorders(s) {
+			return 0
+		}
+		return target
+	})
+	if limit == 0 {
+		return nil
+	}
+	recorders := c.runSyncRound(ctx, &c.syncRounds.growth, math.MaxInt)
+	return c.writeIfChanged(ctx, func(t *state.Transaction) { recovery.RaiseAbsenceLimit(t, limit, len(recorders)) })
 }
 
 func (c *controller) checkRecorderCount(syncedCount, requiredCount int) error {
 	if syncedCount >= requiredCount {
 		return nil
 	}
-	return c.newUnsyncedError(fmt.Sprintf(
-		"%d nodes have recorded it, expected %d; start or remove the nodes that are down, and repeat the command", syncedCount, requiredCount))
+	return c.newUnsyncedError(fmt.Sprintf("%d nodes have recorded it, expected %d%s", syncedCount, requiredCount, recorderAdvice))
 }
 
 // addSyncRound follows a successful change with syncChange.
@@ -133,7 +174,7 @@ func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) err
 		return err
 	}
 	toleratedCount := etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes)
-	syncedCount := c.runSyncRound(ctx, &c.syncRounds.join, toleratedCount+1)
+	syncedCount := len(c.runSyncRound(ctx, &c.syncRounds.join, toleratedCount+1))
 	return etcdmember.ReadState(c.mirror, func(s *state.State) error {
 		absentCount := -syncedCount
 		for id := range s.Nodes {
@@ -141,7 +182,7 @@ func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) err
 				absentCount++
 			}
 		}
-		if absentCount < max(1, recovery.CountRequiredVerifiers(s)) || syncedCount > toleratedCount {
+		if absentCount < max(1, recovery.CountMinVerifiers(s)) || syncedCount > toleratedCount {
 			return nil
 		}
 		return api.NewError(api.ErrUnavailable,
@@ -160,7 +201,7 @@ func (c *controller) syncCatalog(ctx context.Context) error {
 		return err
 	}
 	lastID := etcdmember.ReadState(c.mirror, func(s *state.State) cluster.GroupID { return s.Header.LastGroupID })
-	if err := c.checkRecorderCount(c.runSyncRound(ctx, &c.syncRounds.catalog, requiredCount), requiredCount); err != nil {
+	if err := c.checkRecorderCount(len(c.runSyncRound(ctx, &c.syncRounds.catalog, requiredCount)), requiredCount); err != nil {
 		return err
 	}
 	c.syncRounds.syncedGroupID.Store(uint32(lastID))

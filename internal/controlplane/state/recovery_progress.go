@@ -41,6 +41,8 @@ type RecoveryProgress struct {
 	HasQuorum bool `json:"has_quorum,omitempty"`
 	// NodeCount is the highest api.Counters.NodeCount of a lost history. It is 0 until a node has shown one.
 	NodeCount int `json:"node_count,omitempty"`
+	// GroupCount is the highest api.Counters.GroupCount of a lost history.
+	GroupCount int `json:"group_count,omitempty"`
 }
 
 // Discard is an admin's permission for one process to erase its data of a group.

@@ -62,6 +62,8 @@ type Header struct {
 	LostNodes LostNodes `json:"lost_nodes,omitzero"`
 	// ProvisionalProofs is empty unless a recovery is active, or the state is incomplete. It is immutable.
 	ProvisionalProofs map[cluster.NodeID]ProvisionalProof `json:"provisional_proofs,omitempty"`
+	// AbsenceLimit bounds the nodes that may miss an acknowledged loss of access. It is 0 until a node joins.
+	AbsenceLimit int `json:"absence_limit,omitempty"`
 }
 
 // AllocationRecord is an entry of the catalog.

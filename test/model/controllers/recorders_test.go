@@ -19,7 +19,8 @@ type hiddenChange func(s *simulation, keyID string) (isUndone func() bool)
 
 func revokeKey(s *simulation, keyID string) func() bool {
 	s.leader.applyChange(func(t *state.Transaction) { t.RevokeKey(t.Keys.Get(keyID)) })
-	if s.syncRunningNodes() < recovery.CountRevocationRecorders(s.leader.state) {
+	if s.syncRunningNodes() < recovery.CountRevocationRecorders(s.leader.state) ||
+		recovery.CheckRevocationMembers(s.leader.state, func(id cluster.NodeID) bool { return s.getNode(id).isRegistered }) != nil {
 		return nil
 	}
 	return func() bool {
@@ -50,19 +51,8 @@ func createName(s *simulation, _ string) func() bool {
 		return nil
 	}
 	created := s.allocations[index]
-	uninformedCount := 0
-	for _, member := range s.leader.state.Groups[created.ID.Group].Members {
-		if !s.getNode(member.Node).isRegistered {
-			uninformedCount++
-		}
-	}
 	return func() bool {
-		current := s.leader.state
-		// TestKnownBugTwoOldDisksAndFiveAbsentMembersHideANewGroup has this case.
-		if current.Groups[created.ID.Group] == nil && uninformedCount == 3 && current.Header.GetRecoverySerial() != 0 {
-			return false
-		}
-		record, err := recovery.LookUpName(current, created.Name)
+		record, err := recovery.LookUpName(s.leader.state, created.Name)
 		return record == nil && err == nil
 	}
 }
@@ -97,12 +87,18 @@ func (s *simulation) hideChange(change hiddenChange, oldDiskCount int) (isAcknow
 	}
 	slices.SortStableFunc(order, func(a, b *node) int { return getRank(a) - getRank(b) })
 	others, forgetful := order[:len(order)-oldDiskCount], order[len(order)-oldDiskCount:]
+	s.restartFromImages(image, forgetful, others, isUndone)
+	return true
+}
+
+// restartFromImages starts the forgetful nodes on their images, and then the others in order.
+func (s *simulation) restartFromImages(image database, forgetful, others []*node, isUndone func() bool) {
 	s.stopAllNodes()
 	for _, n := range forgetful {
 		n.mounted, n.latest, n.hasOldDisk = n.image, n.image, true
 	}
 	s.startController(image)
-	order = slices.Concat(forgetful, others)
+	order := slices.Concat(forgetful, others)
 	for count := range order {
 		for range 2 {
 			s.runNodes(order[:count+1])
@@ -111,7 +107,6 @@ func (s *simulation) hideChange(change hiddenChange, oldDiskCount int) (isAcknow
 			}
 		}
 	}
-	return true
 }
 
 func TestTwoOldDisksHideNoAcknowledgedChange(t *testing.T) {

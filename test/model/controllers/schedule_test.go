@@ -44,6 +44,10 @@ type simulation struct {
 }
 
 func newSimulation(t *testing.T, seed uint64) *simulation {
+	return newSimulationOfSizes(t, seed, nodeCounts)
+}
+
+func newSimulationOfSizes(t *testing.T, seed uint64, nodeCounts []int) *simulation {
 	s := &simulation{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1_800_000_000, 0).UTC(),
 		histories: map[cluster.GroupID]history{}, eventCounts: map[string]int{},
@@ -53,6 +57,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 		s.addNode(cluster.NodeID(index + 1))
 	}
 	s.runAllNodes()
+	s.raiseAbsenceLimit()
 	s.copyController()
 	return s
 }
@@ -126,6 +131,11 @@ func (s *simulation) syncRunningNodes() (syncedCount int) {
 		}
 	}
 	return syncedCount
+}
+
+func (s *simulation) raiseAbsenceLimit() {
+	limit, recorderCount := recovery.GetTargetAbsenceLimit(s.leader.state), s.syncRunningNodes()
+	s.leader.applyChange(func(t *state.Transaction) { recovery.RaiseAbsenceLimit(t, limit, recorderCount) })
 }
 
 func (s *simulation) runNodes(nodes []*node) {
