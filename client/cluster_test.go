@@ -52,6 +52,7 @@ func TestCluster(t *testing.T) {
 		"WriteDuringQuotaCheck":   testWriteDuringQuotaCheck,
 		"LogOfPrunedVersion":      testLogOfPrunedVersion,
 		"QuotaBeforeUpload":       testQuotaBeforeUpload,
+		"ListingPastNewerFiles":   testListingPastNewerFiles,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, strings.ToLower(name))) })
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"strings"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -46,7 +45,7 @@ func (a *Allocation) Watch(ctx context.Context, prefix string, sinceVersion uint
 		err := w.resolveAllocation(ctx)
 		for err == nil {
 			var entries []history.LogEntry
-			entries, err = w.waitForBatches(ctx)
+			entries, err = w.waitForBatches(ctx, prefix)
 			for index := range entries {
 				for _, event := range listEvents(&entries[index], prefix) {
 					if !yield(event, nil) {
@@ -79,9 +78,11 @@ func (w *watcher) resolveAllocation(ctx context.Context) error {
 	})
 }
 
-// waitForBatches returns the next committed batches.
-func (w *watcher) waitForBatches(ctx context.Context) ([]history.LogEntry, error) {
-	query := history.Query{Kind: history.QueryLog, AtVersion: true, Version: w.version + 1, Limit: logPageSize}
+// waitForBatches returns the next committed batches, with at least their changes of prefix.
+func (w *watcher) waitForBatches(ctx context.Context, prefix string) ([]history.LogEntry, error) {
+	query := history.Query{
+		Kind: history.QueryLog, AtVersion: true, Version: w.version + 1, Limit: logPageSize, Path: prefix, WithoutAttributes: true,
+	}
 	for wait.Sleep(ctx, w.interval) {
 		result, err := w.handle.ReadWithRetries(ctx, w.allocation, coordinator.ReadOptions{Query: query}, watchTimeout)
 		if err != nil {
@@ -111,7 +112,7 @@ func listEvents(entry *history.LogEntry, prefix string) (events []Event) {
 		}
 		operation := &entry.Batch.Operations[index]
 		for changeIndex := range operation.Changes {
-			if change := &operation.Changes[changeIndex]; mayWritePrefix(change, prefix) {
+			if change := &operation.Changes[changeIndex]; change.MayWritePrefix(prefix) {
 				event := Event{
 					Version: entry.Batch.Version, Time: time.Unix(0, entry.Time).UTC(), Author: operation.Author,
 					Kind: change.Kind.String(), Path: change.Path, Source: change.Source,
@@ -128,13 +129,4 @@ func listEvents(entry *history.LogEntry, prefix string) (events []Event) {
 		events[len(events)-1].IsLastOfVersion = true
 	}
 	return events
-}
-
-func mayWritePrefix(change *history.Change, prefix string) bool {
-	for path := range change.ListWrittenPaths {
-		if strings.HasPrefix(path, prefix) || (change.Kind.IsPrefix() && strings.HasPrefix(prefix, path)) {
-			return true
-		}
-	}
-	return false
 }

@@ -52,7 +52,13 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	}
 	_, areLocationsRecent := c.engine.locations.GetLocations(id)
 	options.Query.WithLocations = !areLocationsRecent
+	options.Query.IsScanBounded = options.Query.AtVersion
 	read, err := c.readQuorum(ctx, id, options)
+	for err == nil && read.Answer.ScanPosition != "" {
+		// The steps agree, because the files of a version never change.
+		options.Query.ScanPosition = read.Answer.ScanPosition
+		read, err = c.readQuorum(ctx, id, options)
+	}
 	if err != nil {
 		return ReadResult{}, err
 	}

@@ -316,11 +316,11 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [Hundreds of files are closed at once on a mount: its memory exceeds its limits](open-stress-concurrent-saves-exceed-mount-memory.md)
 - Open: [Over 64 MiB of small random writes precede one save: it downloads the file many times](open-stress-random-writes-make-close-download-file-many-times.md)
 - Open: [A file with thousands of extents gets many small saves: their metadata fills the disks, outside the total quota](open-stress-range-saves-fill-disks-beyond-total-quota.md)
-- Open: [A million files are newer than a snapshot: concurrent listings of it fail](open-stress-snapshot-listing-scans-newer-files.md)
-- Open: [Dozens of watchers read one version of many files: saves fail for seconds](open-stress-watchers-stall-saves-after-large-version.md)
 - [Many writing processes stopped the release of spread content](spread-many-writers-stop-release.md)
 - [One absent member delayed the deletion of all spread content](spread-deletion-keeps-space-while-one-node-is-down.md)
 - [The expiry aborted a spread multipart upload during a part](spread-expiry-aborts-upload-with-running-part.md)
 - [A short upload timeout refused small spread saves](spread-short-upload-timeout-refuses-small-saves.md)
 - [A spread allocation with a full group refused large files](spread-full-group-refuses-large-files.md)
 - [The total quota was checked only after the upload](spread-total-quota-checked-after-upload.md)
+- [Watchers of one large version stalled the saves](stress-watchers-stall-saves-after-large-version.md)
+- [Listings of a snapshot failed after a million newer files](stress-snapshot-listing-scans-newer-files.md)

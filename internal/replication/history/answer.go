@@ -12,10 +12,17 @@ type queryContext struct {
 	state  *State
 	query  *Query
 	answer *Answer
+	// logCache may be nil.
+	logCache *LogCache
 }
 
 // AnswerQuery evaluates a valid query. reader shows the keys of state.
 func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State, query *Query) *Answer {
+	return AnswerQueryWithCache(reader, allocation, state, query, nil)
+}
+
+// AnswerQueryWithCache is AnswerQuery for a committed state. logCache has served only that allocation.
+func AnswerQueryWithCache(reader kv.Reader, allocation cluster.AllocationID, state *State, query *Query, logCache *LogCache) *Answer {
 	answer := &Answer{Version: state.Head.Version}
 	if state.Deleted {
 		answer.Status, answer.Deleted = StatusDeleted, true
@@ -25,7 +32,7 @@ func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State
 		answer.Status = StatusVersionNotGranted
 		return answer
 	}
-	q := queryContext{reader: reader, keys: keyBuilder{allocation}, state: state, query: query, answer: answer}
+	q := queryContext{reader: reader, keys: keyBuilder{allocation}, state: state, query: query, answer: answer, logCache: logCache}
 	answer.Locations = q.listOpenLocations()
 	switch query.Kind {
 	case QueryFile:
@@ -87,39 +94,4 @@ func (q *queryContext) readFile() Status {
 		return StatusNotFound
 	}
 	return StatusOK
-}
-
-func (q *queryContext) listBatches() {
-	prunedVersion := q.state.PrunedVersion
-	if q.query.WithSummaries {
-		prunedVersion -= q.state.SummaryCount
-	}
-	lowest, highest := max(prunedVersion, q.query.OldestVersion)+1, q.state.Head.Version
-	switch {
-	case q.query.AtVersion && q.query.Descending:
-		highest = min(highest, q.query.Version)
-	case q.query.AtVersion:
-		lowest = max(lowest, q.query.Version)
-	}
-	page := q.newPage()
-	for lowest <= highest && page.reserveEntry() {
-		version := lowest
-		if q.query.Descending {
-			version = highest
-			highest--
-		} else {
-			lowest++
-		}
-		if version <= q.state.PrunedVersion {
-			summary, size := mustLoadSummary(q.reader, q.keys, q.state, version)
-			page.remainingBytes -= size
-			q.answer.Log = append(q.answer.Log, summary.makeLogEntry(version))
-			continue
-		}
-		record := mustLoadRecord(q.reader, q.keys.allocation, version)
-		page.remainingBytes -= len(record.Encoded)
-		q.answer.Log = append(q.answer.Log, LogEntry{
-			Batch: record.decodeBatch(), Hash: record.GetHash(), Time: record.Time, Results: record.Outcome.Results,
-		})
-	}
 }

@@ -50,7 +50,15 @@ type fileCursor struct {
 	oldFiles    kv.Iterator
 	hasOldFile  bool
 	oldFilePath string
+
+	// With isBounded, readEntry ends at the path stoppedAt once skippedCount exceeds maxSkippedPaths.
+	isBounded    bool
+	skippedCount int
+	stoppedAt    string
 }
+
+// maxSkippedPaths limits the cost of a page of an earlier version to about that of a full page.
+const maxSkippedPaths = MaxQueryLimit
 
 func newPrefixIterator(reader kv.Reader, prefix []byte) kv.Iterator {
 	return reader.NewIterator(prefix, kv.GetPrefixEnd(prefix))
@@ -157,6 +165,10 @@ func (c *fileCursor) readEntry() (entry Entry, path string, size int, found bool
 		}
 		if state.past != nil {
 			return Entry{Path: state.path, File: *state.past.deriveIdentity(state.path)}, state.path, size, true
+		}
+		if c.skippedCount++; c.isBounded && c.skippedCount > maxSkippedPaths {
+			c.stoppedAt = state.path
+			return Entry{}, "", 0, false
 		}
 	}
 }

@@ -10,14 +10,15 @@ func (q *queryContext) readFallbacks(version uint64) {
 	prefix := q.query.Path + "/"
 	cursor := newFileCursor(q.reader, q.keys, prefix, version)
 	defer cursor.close()
-	cursor.decode = decodeFileHeader
-	cursor.seekPath("")
+	cursor.decode, cursor.isBounded = decodeFileHeader, q.query.IsScanBounded
+	cursor.seekPath(q.query.ScanPosition)
 	if entry, path, _, isFound := cursor.readEntry(); isFound {
 		if path != prefix {
 			entry = Entry{Path: prefix, IsPrefix: true}
 		}
 		q.answer.Entries = append(q.answer.Entries, entry)
 	}
+	q.answer.ScanPosition = cursor.stoppedAt
 }
 
 func (e *Effects) affectsFallbacks(query *Query) bool {

@@ -90,7 +90,8 @@ func (q *Query) findCommonPrefix(path string) (string, bool) {
 	return path[:len(path)-len(remainder)], found
 }
 
-// ScansOldFiles reports whether the query lists a version whose files differ from the current ones. Its cost then has no bound.
+// ScansOldFiles reports whether the query lists a version whose files differ from the current ones. Its cost then has no bound
+// without IsScanBounded.
 func (q *Query) ScansOldFiles(state *State) bool {
 	return (q.Kind == QueryList || q.FallbackSuffix != "") && q.AtVersion && q.Version < state.LastChangeVersion
 }
@@ -110,8 +111,14 @@ func (q *queryContext) listFiles() Status {
 		// A listing uses only the last file that the cursor has decoded for a path.
 		cursor.decode = new(fileSummary).decodeFile
 	}
-	cursor.seekPath(getNextPath(q.query.StartAfter))
+	cursor.isBounded = q.query.IsScanBounded
+	cursor.seekPath(max(getNextPath(q.query.StartAfter), q.query.ScanPosition))
 	q.answer.Entries = listByDelimiter(q, cursor, func(prefix string) Entry { return Entry{Path: prefix, IsPrefix: true} })
+	if len(q.answer.Entries) == 0 {
+		q.answer.ScanPosition = cursor.stoppedAt
+	} else if cursor.stoppedAt != "" {
+		q.answer.Truncated = true
+	}
 	return StatusOK
 }
 

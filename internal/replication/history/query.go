@@ -56,9 +56,14 @@ type Query struct {
 	Delimiter string
 	// StartAfter excludes the entries, also common prefixes, that do not sort after it. The next page starts after the last entry.
 	StartAfter string
+	// IsScanBounded lets a member stop after maxSkippedPaths paths that are absent at Version. It then truncates
+	// a page that has entries, or sets Answer.ScanPosition. The same query with that ScanPosition continues the search.
+	IsScanBounded bool
+	ScanPosition  string
 	// Limit is the maximum number of entries. 0 and values above MaxQueryLimit mean MaxQueryLimit.
 	Limit uint32
-	// WithoutAttributes omits the attributes from Entries.
+	// WithoutAttributes omits the attributes from Entries. It reduces the changes in Log to the kinds and paths
+	// of those that may write the prefix Path, unless the member is of the format 3 release.
 	WithoutAttributes bool
 	// WithExtents adds the extents to Parts.
 	WithExtents bool
@@ -87,6 +92,10 @@ func (q *Query) Code(c *codec.Codec) {
 	if q.HasRange {
 		codec.Int(c, &q.Offset)
 		codec.Int(c, &q.Length)
+	}
+	if q.AtVersion && c.HasVersion(4) {
+		c.Bool(&q.IsScanBounded)
+		c.String(&q.ScanPosition)
 	}
 	if q.Kind == QueryFile {
 		c.String(&q.FallbackSuffix)
@@ -120,6 +129,7 @@ func (q *Query) Validate() error {
 		checkLimit("suffix length", len(q.FallbackSuffix), MaxPathLength),
 		checkLimit("delimiter length", len(q.Delimiter), MaxPathLength),
 		checkLimit("start path length", len(q.StartAfter), MaxPathLength),
+		checkLimit("scan position length", len(q.ScanPosition), MaxPathLength),
 	)
 }
 
@@ -201,8 +211,10 @@ type Answer struct {
 	Version uint64
 	// Deleted is set exactly if Status is StatusDeleted.
 	Deleted bool
-	// Truncated means that more entries follow. The page is then never empty.
+	// Truncated means that more entries follow, or with Query.IsScanBounded that they may. The page is then never empty.
 	Truncated bool
+	// ScanPosition, unless empty, means that the search has not ended, and that Entries is incomplete.
+	ScanPosition string
 
 	File         *File
 	State        *State
@@ -233,6 +245,9 @@ func (a *Answer) Code(c *codec.Codec) {
 	codec.Slice(c, &a.Locks, (*Lock).Code)
 	codec.Slice(c, &a.Snapshots, (*Snapshot).Code)
 	codec.Slice(c, &a.Locations, (*Location).Code)
+	if c.HasTrailingFields(a.ScanPosition != "") {
+		c.String(&a.ScanPosition)
+	}
 }
 
 // GetInlineBlob returns the blob of a file that is exactly one blob of up to erasure.InlineLimit bytes.

@@ -94,7 +94,9 @@ func (r *Replica) DetachRead(request *wire.Read, reply *wire.ReadReply) (finish 
 // answerQuery returns nil if it finds that the replica is truncated.
 func (r *Replica) answerQuery(query *history.Query) *history.Answer {
 	var answer *history.Answer
-	isComplete := history.TryEvaluation(func() { answer = history.AnswerQuery(r.store, r.allocation, &r.header.State, query) })
+	isComplete := history.TryEvaluation(func() {
+		answer = history.AnswerQueryWithCache(r.store, r.allocation, &r.header.State, query, &r.logCache)
+	})
 	if !isComplete {
 		r.isTruncated = true
 		return nil

@@ -79,6 +79,7 @@ type Replica struct {
 	replies      replyTracker
 	// isTruncated is not stored. See SetTruncated.
 	isTruncated bool
+	logCache    history.LogCache
 	// savepoint is set within TryCached.
 	savepoint *savepoint
 }

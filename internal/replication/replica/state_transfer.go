@@ -125,7 +125,7 @@ func (r *Replica) beginInstallation(state history.State) {
 	t := r.beginTransaction()
 	r.dropTail(t)
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
-	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
+	r.machine, r.isTruncated, r.logCache = history.NewMachine(r.allocation), false, history.LogCache{}
 	// The records of missing blobs stay until FinishStateTransfer, because only they know the damaged fragments.
 	r.writeTransaction(t)
 }
@@ -281,7 +281,7 @@ func (r *Replica) Erase() {
 	}
 	r.header = Header{Slot: r.header.Slot, Promised: cluster.Ballot{Epoch: r.joinEpoch}}
 	r.promiseBound = cluster.Ballot{}
-	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
+	r.machine, r.isTruncated, r.logCache = history.NewMachine(r.allocation), false, history.LogCache{}
 }
 
 // deleteKeys deletes the allocation's keys in space that match, in writes of bounded length.
