@@ -310,7 +310,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [Only versions without a changed file are pruned: `watch --since` exits with 6](open-snapshot-watch-cannot-resume-after-idle-versions.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
-- Open: [Three members of a data group are full: pruning stops](open-spread-full-members-block-pruning.md)
 - Open: [The files of a lost data group are deleted: the status stays `degraded`](open-spread-lost-data-group-stays-degraded.md)
 - Open: [A spread file shares only the intact stripes of a damaged one: the status names it as lost](open-spread-readable-copy-is-named-as-lost.md)
 - Open: [Hundreds of files are closed at once on a mount: its memory exceeds its limits](open-stress-concurrent-saves-exceed-mount-memory.md)
@@ -324,3 +323,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The total quota was checked only after the upload](spread-total-quota-checked-after-upload.md)
 - [Watchers of one large version stalled the saves](stress-watchers-stall-saves-after-large-version.md)
 - [Listings of a snapshot failed after a million newer files](stress-snapshot-listing-scans-newer-files.md)
+- [Three full members of a data group stopped pruning for good](spread-full-members-block-pruning.md)

@@ -69,6 +69,7 @@ func (h *holderCheck) countHolders(done func()) {
 	h.pages = h.pages[1:]
 	finishPage := func(replies []*wire.CheckStripesReply) {
 		h.addReplies(page, replies)
+		h.requestSuccessors(page)
 		h.countHolders(done)
 	}
 	group := h.env.Directory.GetGroup(page.request.Allocation.Group)
@@ -78,6 +79,23 @@ func (h *holderCheck) countHolders(done func()) {
 	}
 	page.request.Epoch = group.Epoch
 	host.CallPeers(h.env.Transport, listMembers(group, 0), &page.request, finishPage)
+}
+
+// requestSuccessors lets the full members of a data group use their reserve. The owner's members know the successors themselves.
+func (h *holderCheck) requestSuccessors(page *holderPage) {
+	group := h.env.Directory.GetGroup(page.request.Allocation.Group)
+	if page.request.Allocation == h.owner || group == nil {
+		return
+	}
+	request := &wire.CheckPrune{Allocation: page.request.Allocation, Epoch: group.Epoch}
+	for index, stripes := range page.request.Ranges {
+		if h.counts[page.fileIndexes[index]].confirmed < SuccessorQuorum {
+			request.Successors = append(request.Successors, stripes.Blob)
+		}
+	}
+	if len(request.Successors) > 0 {
+		host.CallPeers(h.env.Transport, listMembers(group, 0), request, func([]*wire.CheckPruneReply) {})
+	}
 }
 
 func (h *holderCheck) addReplies(page *holderPage, replies []*wire.CheckStripesReply) {

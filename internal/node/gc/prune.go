@@ -3,6 +3,7 @@ package gc
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -229,6 +230,8 @@ func (c *Collector) serveCheckPrune(request *wire.CheckPrune, done func(*wire.Ch
 	if snapshot != nil {
 		c.repairer.RebuildForPrune(allocation, history.ScanSuccessorBlobs(snapshot, allocation))
 		snapshot.Close()
+	} else if len(request.Successors) > 0 {
+		c.repairer.RebuildForPrune(allocation, slices.Values(request.Successors))
 	}
 	reply.LacksSpace = c.repairer.LacksSpaceAfter(allocation, reply.Committed)
 	c.store.AfterSync(position, func() { done(reply) })

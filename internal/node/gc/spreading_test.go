@@ -149,3 +149,34 @@ func TestFullGroupTakesSavesWhoseContentIsSpread(t *testing.T) {
 	f.Clock.Advance(5 * time.Second)
 	require.ErrorContains(t, refusal, "full disks")
 }
+
+// putSpreadFile stores the content in the data allocation, on slots.
+func (f *spreadFixture) putSpreadFile(path string, slots cluster.SlotSet) {
+	writer := f.NewClient(f.data.Allocation)
+	blob := writer.StageBlob([]byte("content"), slots)
+	reserved := &history.SpreadChange{Peer: f.data.Allocation, Range: history.BlobRange{First: blob.ID.Origin, Count: 1}}
+	f.applyChange(history.Change{Kind: history.ChangeReserveRange, Spread: reserved})
+	store := writer.MakeChange(history.Change{
+		Kind: history.ChangeStoreBlobs, Spread: &history.SpreadChange{Peer: f.client.Allocation},
+		Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}},
+	})
+	store.ConfirmedEpoch = f.Group.Epoch
+	writer.RequireApplied(store)
+	blob.Location = f.data.Allocation
+	f.applyChange(history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}}})
+}
+
+func TestFullMembersOfADataGroupRebuildWhatAPruneAwaits(t *testing.T) {
+	f := newSpreadFixture(t, spreadUploadTimeout)
+	f.putSpreadFile("file", cluster.AllSlots)
+	f.fillMembers(kv.SpaceReserved)
+	var slotsWithSpace cluster.SlotSet
+	for slot, member := range f.Group.Members {
+		if f.Nodes[member.Node].Store.GetSpaceLevel() == kv.SpaceAvailable {
+			slotsWithSpace.Add(cluster.Slot(slot))
+		}
+	}
+	f.putSpreadFile("file", slotsWithSpace)
+	f.requireFragmentCount(2*time.Minute, 1)
+	require.Equal(t, 1, f.countKeys(fullNode, kv.SpaceFragment))
+}

@@ -245,7 +245,8 @@ func (a *Answer) Code(c *codec.Codec) {
 	codec.Slice(c, &a.Locks, (*Lock).Code)
 	codec.Slice(c, &a.Snapshots, (*Snapshot).Code)
 	codec.Slice(c, &a.Locations, (*Location).Code)
-	if c.HasTrailingFields(a.ScanPosition != "") {
+	// An answer is encoded for any version. Only a query of version 4 can get a position, so earlier clients see no further byte.
+	if c.HasVersion(4) && c.HasTrailingFields(a.ScanPosition != "") {
 		c.String(&a.ScanPosition)
 	}
 }

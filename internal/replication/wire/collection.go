@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // CheckPrune asks for the state of a replica, before a prune up to Version.
@@ -11,6 +12,8 @@ type CheckPrune struct {
 	// Epoch is that of the sender's map. Under another, the receiver may hold another slot, or none.
 	Epoch   cluster.Epoch
 	Version uint64
+	// Successors are blobs of a data allocation for whose further fragments its owner's prune waits.
+	Successors []history.Blob
 }
 
 // GetKind implements Request.
@@ -21,6 +24,9 @@ func (m *CheckPrune) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Version)
+	if c.HasVersion(4) {
+		codec.LimitedSlice(c, &m.Successors, MaxCheckedRanges, (*history.Blob).Code)
+	}
 }
 
 // CheckPruneReply describes only durable state. It is zero for a member without a usable replica, or with another epoch.
