@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -34,21 +36,29 @@ type Event struct {
 	Source string `json:"source,omitempty"`
 	// IsLastOfVersion marks the event after which Version is safe to resume from. One version can have many events.
 	IsLastOfVersion bool `json:"last_of_version"`
+	// Position is Version with the allocation's identity, for ResumeWatch.
+	Position string `json:"position"`
 }
 
 // Watch iterates over the changes after sinceVersion that may affect a path with prefix: each committed one once, in order.
 // It waits for further changes, also through an outage, and ends only after an error. That is ErrVersionPruned
 // once a version that it needs is older than the retention. GetVersion returns the sinceVersion that omits all earlier changes.
+// A version alone cannot show that the allocation was deleted and created again, so use ResumeWatch after a restart.
 func (a *Allocation) Watch(ctx context.Context, prefix string, sinceVersion uint64) iter.Seq2[Event, error] {
+	return a.ResumeWatch(ctx, prefix, strconv.FormatUint(sinceVersion, 10))
+}
+
+// ResumeWatch is Watch after the Position of an event. It gives ErrVersionPruned if that is of an earlier allocation with this name.
+func (a *Allocation) ResumeWatch(ctx context.Context, prefix, position string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		w := watcher{handle: a.getHandle(), version: sinceVersion}
-		err := w.resolveAllocation(ctx)
+		w := watcher{handle: a.getHandle()}
+		err := w.resolvePosition(ctx, position)
 		for err == nil {
 			var entries []history.LogEntry
 			entries, err = w.waitForBatches(ctx, prefix)
 			for index := range entries {
 				for _, event := range listEvents(&entries[index], prefix) {
-					if !yield(event, nil) {
+					if event.Position = fmt.Sprint(event.Version, "@", w.allocation); !yield(event, nil) {
 						return
 					}
 				}
@@ -67,37 +77,56 @@ type watcher struct {
 	interval time.Duration
 }
 
-func (w *watcher) resolveAllocation(ctx context.Context) error {
+// resolvePosition takes VERSION or VERSION@ALLOCATION_ID.
+func (w *watcher) resolvePosition(ctx context.Context, position string) (err error) {
+	versionText, identity, hasIdentity := strings.Cut(position, "@")
+	if w.version, err = strconv.ParseUint(versionText, 10, 64); err != nil {
+		return engine.MakeInvalidError("position %q is not that of an event", position)
+	}
 	options := coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}}
 	return engine.RepeatWhileUnavailable(ctx, watchTimeout, func() error {
 		result, err := w.handle.BeginCall().Read(ctx, AccessRead, options)
-		if w.allocation = result.GetAllocation(); err == nil && w.version > result.Answer.Version {
+		switch w.allocation = result.GetAllocation(); {
+		case err != nil:
+			return err
+		case hasIdentity && identity != w.allocation.String():
+			return fmt.Errorf("%w: position %q is of another allocation, and this one has the ID %v", ErrVersionPruned, position, w.allocation)
+		case w.version > result.Answer.Version:
 			return engine.MakeInvalidError("version %d does not exist yet; the latest is %d", w.version, result.Answer.Version)
 		}
-		return err
+		return nil
 	})
+}
+
+func (w *watcher) runQuery(ctx context.Context, query history.Query) (*history.Answer, error) {
+	result, err := w.handle.ReadWithRetries(ctx, w.allocation, coordinator.ReadOptions{Query: query}, watchTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return result.Answer, nil
 }
 
 // waitForBatches returns the next committed batches, with at least their changes of prefix.
 func (w *watcher) waitForBatches(ctx context.Context, prefix string) ([]history.LogEntry, error) {
-	query := history.Query{
-		Kind: history.QueryLog, AtVersion: true, Version: w.version + 1, Limit: logPageSize, Path: prefix, WithoutAttributes: true,
-	}
 	for wait.Sleep(ctx, w.interval) {
-		result, err := w.handle.ReadWithRetries(ctx, w.allocation, coordinator.ReadOptions{Query: query}, watchTimeout)
+		answer, err := w.runQuery(ctx, history.Query{
+			Kind: history.QueryLog, AtVersion: true, Version: w.version + 1, Limit: logPageSize, Path: prefix, WithoutAttributes: true,
+		})
 		if err != nil {
 			return nil, err
 		}
-		entries := result.Answer.Log
+		entries, lastOmittedVersion := answer.Log, answer.Version
+		if len(entries) > 0 {
+			lastOmittedVersion = entries[0].Batch.Version - 1
+		}
+		if err := w.skipVersions(ctx, lastOmittedVersion); err != nil {
+			return nil, err
+		}
 		if len(entries) == 0 {
 			w.interval = min(max(2*w.interval, minWatchInterval), maxWatchInterval)
 			continue
 		}
-		if firstVersion := entries[0].Batch.Version; firstVersion != query.Version {
-			return nil, fmt.Errorf("%w, or than the key's grant: the changes after version %d are needed, and those after %d are available",
-				ErrVersionPruned, w.version, firstVersion-1)
-		}
-		if w.version, w.interval = entries[len(entries)-1].Batch.Version, minWatchInterval; result.Answer.Truncated {
+		if w.version, w.interval = entries[len(entries)-1].Batch.Version, minWatchInterval; answer.Truncated {
 			w.interval = 0
 		}
 		return entries, nil
@@ -105,9 +134,26 @@ func (w *watcher) waitForBatches(ctx context.Context, prefix string) ([]history.
 	return nil, ctx.Err()
 }
 
+// skipVersions advances to lastVersion, up to which the log is pruned or precedes the key's grant. It fails if that may skip a change.
+func (w *watcher) skipVersions(ctx context.Context, lastVersion uint64) error {
+	if lastVersion <= w.version {
+		return nil
+	}
+	answer, err := w.runQuery(ctx, history.Query{Kind: history.QueryState})
+	if err != nil {
+		return err
+	}
+	if !answer.State.IsUnchangedBetween(w.version, lastVersion) {
+		return fmt.Errorf("%w, or than the key's grant: the changes after version %d are needed, and those after %d are available",
+			ErrVersionPruned, w.version, lastVersion)
+	}
+	w.version = lastVersion
+	return nil
+}
+
 func listEvents(entry *history.LogEntry, prefix string) (events []Event) {
 	for index, result := range entry.Results {
-		if result.Status != history.StatusOK || result.Duplicate || result.FileCount == 0 {
+		if !result.HasChangedFiles() {
 			continue
 		}
 		operation := &entry.Batch.Operations[index]

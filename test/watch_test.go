@@ -18,8 +18,8 @@ import (
 )
 
 // startWatch returns a function that reads the command's events up to the one for lastPath.
-func startWatch(t *testing.T, c *clustertest.Cluster, remote string, sinceVersion uint64) func(lastPath string) []client.Event {
-	command := c.NewCommand("watch", remote, "--since", fmt.Sprint(sinceVersion))
+func startWatch(t *testing.T, c *clustertest.Cluster, remote string, since any) func(lastPath string) []client.Event {
+	command := c.NewCommand("watch", remote, "--since", fmt.Sprint(since))
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -79,7 +79,7 @@ func TestWatchReportsEachCommittedChangeOnceDuringFaults(t *testing.T) {
 	require.Len(t, events, len(expectedVersions))
 
 	c.MustRun("mv", "film/frames", "film/done")
-	resumed := startWatch(t, c, "film/frames/", events[len(events)-2].Version)("done/")
+	resumed := startWatch(t, c, "film/frames/", events[len(events)-2].Position)("done/")
 	require.Equal(t, events[len(events)-1], resumed[0])
 	require.Equal(t, []string{"rename-prefix", "frames/"}, []string{resumed[1].Kind, resumed[1].Source})
 	requireWatchFailsAfterPrune(t, allocation)

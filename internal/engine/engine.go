@@ -97,6 +97,7 @@ func New(config Config) *Engine {
 	e.stager = staging.NewStager(e.env)
 	routerConfig := router.Config{
 		Environment: e.env, Gateways: e.gateways, ListGateways: control.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,
+		GetClusterVersion: func() wire.Version { return control.GetMap().ClusterVersion },
 	}
 	if self := config.Credentials.Self; self.Role == security.RoleGateway {
 		routerConfig.Self.Gateway = cluster.GatewayID(self.ID)

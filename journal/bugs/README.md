@@ -229,6 +229,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A node that had left erased a batch that the members had lost](lost-tail-was-released.md)
 - [A power cut kept a replaced node from releasing its slot](power-cut-blocked-release.md)
 - [A repeated copy forgot the conflict of its first attempt](repeated-copy-forgot-conflict.md)
+- [After an append or a range write, a small file's ETag was no MD5](small-file-etag.md)
+- [A watch misjudged the gaps of the log](watch-gaps.md)
 - [The result of a repetition expired with its first attempt](repetition-result-expires-early.md)
 - [A new kind of change was permitted to users by default](rights-were-a-deny-list.md)
 - [An edit could not replace a lost range](edit-of-lost-range.md)
@@ -293,12 +295,12 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
 - Open: [`key revoke NAME` is repeated after an unknown outcome: it answers "not found", and does not wait for the nodes](open-access-repeated-revocation-is-not-found.md)
 - Open: [`watch --since` names a version from before the key's grant: it waits for the next change before it exits with 6](open-access-watch-from-before-grant-waits.md)
+- Open: [`put -r` is killed, someone deletes files that it had just stored, and it is repeated: those files return](open-client-repeated-put-restores-deleted-file.md)
 - Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
 - Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
 - Open: [A lock holder has descriptors from before and after another mount's save: one misses the other's writes until `fsync` or a lock call](open-mount-locked-write-is-hidden-from-earlier-descriptor.md)
 - Open: [A mount cannot see its users' PID namespace, and another of your programs reads a colleague's save: your outdated editor replaces that save without a conflict](open-mount-other-pid-namespace-shares-base.md)
-- Open: [A small file gets an append or a range write: its ETag is no MD5](open-mount-small-file-etag-is-no-md5.md)
 - Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)
 - Open: [You work in a directory that S3 has created. It is renamed elsewhere, and S3 fills its path again: your `rm` deletes the new files](open-mount-unmarked-working-directory-follows-name.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
@@ -308,7 +310,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [`put` of a large file is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through an HTTP proxy: the proxy reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
-- Open: [Only versions without a changed file are pruned: `watch --since` exits with 6](open-snapshot-watch-cannot-resume-after-idle-versions.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
 - Open: [The files of a lost data group are deleted: the status stays `degraded`](open-spread-lost-data-group-stays-degraded.md)
 - Open: [A spread file shares only the intact stripes of a damaged one: the status names it as lost](open-spread-readable-copy-is-named-as-lost.md)

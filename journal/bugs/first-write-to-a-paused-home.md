@@ -10,6 +10,9 @@ A bound that was too high had the same effect: after a late reply, after a long 
 **Fix.** A home refuses a write that its own clock does not date. The refusal has a reading, and only an origin that still waits repeats the write. An origin omits a bound that may be over 250 ms too high.
 The refusal has the class of `ErrVersionBehind`, after which earlier releases repeat the write too, so the wire version stays. A lower bound instead would have caused false conflicts.
 
+A home of the format 3 release refuses nothing, which a model found by reading. So below cluster version 4, an origin sends a probe in place of an undated write (`TestOriginSendsNoUndatedWriteBeforeClusterVersion4`).
+If such a home restarts with that release, it still takes the arrival of each origin's next write for its start.
+
 **Tests.** `TestHomeRefusesAWriteThatItsClockDoesNotDate`, `TestBoundOfHomeClockIsImpreciseAfterADelayOrAStep`, `TestOriginSendsAnImpreciseDateOnlyAfterARefusal`, and their mutants.
 
 **Cost.** One round trip for the first write between two processes, and after two minutes without a reply. A link with a round trip above 250 ms carries each forwarded write twice.

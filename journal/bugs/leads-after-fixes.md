@@ -9,8 +9,7 @@ The authors and testers of the fixes to the format 3 release, all models, report
 | Mount | A full cache disk refuses each lock and, with a restart, loses bases. An editor's unrelated second read of a file advances its base |
 | Mount | The invalidation after a direct write on Linux 6.6 to 6.18 is untested, and `hidepid` has only a unit test |
 | Controllers | With over three nodes down, a revocation applies but reports an unknown outcome, in a cluster of any size. That is the normal state of 600 nodes |
-| Nodes | Stored bytes that a straggler has already miscounted stay wrong. The expiry of a multipart upload begins without checking for a quorum |
-| Upgrade | A new process can send an undated write to a home of the release, which can miss a conflict |
+| Nodes | The expiry of a multipart upload begins without checking for a quorum |
 | S3 | A deletion in the first second of an interrupted attempt gives its repetition at another gateway no conflict |
 | Working copies | `get -r --delete` leaves a directory that had no marker, and the next `put -r` stores it |
 | Pruning | The release of spread content still rests on one member's list, after its check for absent keys |

@@ -1,15 +1,17 @@
-# An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes
+# An allocation is deleted and created again: `watch --since VERSION` resumes in the new one
 
-Status: open, and no fix has been tried. Found by an independent test, by a model. Its expected-failure test is `test/knownbugs/testdata/snapshot_watch_resumes_in_another_allocation.py`.
+Status: fixed for a position, and open for a bare version. Found by an independent test, by a model: `snapshot_watch_resumes_in_another_allocation`, which is its expected-failure test.
 
-Class: wrong answer. Promises: W3 (`--since` resumes exactly, or exits with 6), W2. Trigger: plain use.
+A consumer stored version 3. The allocation was deleted, created again, and got 6 puts. `watch --since 3` printed only the last 3, and no error.
 
-Steps: a consumer stores version 3, and stops. The allocation is deleted, created again, and gets 6 puts. The consumer runs `watch --since 3`.
+**Cause.** A version does not name its allocation, and each history starts at version 1.
 
-Expected: an error, so that it lists the files again.
+**Fix.** Each event has a `position`, which is its version with the allocation's ID. `--since` and `ResumeWatch` take it, and fail like a pruned version if the name has another allocation. The manual now tells a consumer to store that.
+**Test:** `TestRulesOfFormat4/recreation`.
 
-Got: only the last 3 puts, and no error. It never learns of the first 3, nor that the earlier files are gone. 2 of 2 runs. Control (no recreation): all 6.
+**Why a bare version stays ambiguous.** A consumer that read version 3 of the new allocation sends the same request, and must resume.
 
-Cause: the resume position is a bare version. A running `watcher` (client/watch.go) keeps the allocation's ID for this very reason, but `resolveAllocation` takes whichever allocation has the name now.
-
-Fix: print the allocation's identity with each event, and accept it with `--since`. A bare number stays ambiguous unless a reused name continues above its predecessor's last version.
+| Option | Why not |
+|---|---|
+| Refuse each version that a predecessor of the name has had | The consumer lists the files again, gets such a version, and is refused again. Programs of the format 3 release would stop working on a reused name. |
+| Start the new history above its predecessor's last version | Nobody knows that of a lost allocation, and a client of the format 3 release may coordinate the first batch, at version 1. Catch-up, lineage and pruning also take version 0 for the empty history. It would be a format of its own. |

@@ -7,4 +7,7 @@ Found by an independent test, by a model: `operator_upgrade_counts_usage_from_st
 **Fix.** A member counts only from a state of format 3. If its state is older, it commits an empty change of the settings, and catches up to that first.
 **Test:** `TestUsageIsNotCountedFromAStateThatLacksBatchesOfAnEarlierFormat`.
 
-**Cost.** An idle allocation gets two versions from the upgrade instead of one. Counts that are already wrong stay so, because only the first correction applies.
+**Cost.** An idle allocation gets two versions from the upgrade instead of one.
+
+**Counts that were already wrong** stayed so, because only the first correction applied. From [format 4](../format-4.md), one member counts again in each scrub, and one further correction applies.
+Nothing marks the affected allocations, so a count at the upgrade would have scanned all of them at once, and given each a version. **Test:** `TestScrubCorrectsAWrongCountOnce`. The simulator fails if a scrub finds a difference.

@@ -18,4 +18,20 @@ var _ = registerMutants([]mutant{
 	{"upgrade-tail-not-recovered-for-previous-release", abandonedUpgradeTest, []edit{
 		{"node/node/write.go", "if n.repairer.HasStalledTail(request.Allocation, coordinator.MinRecoveryDelay)", "if false"},
 	}},
+	{"answer-has-fields-of-later-release", "internal/node/node.TestAnswerToThePreviousReleaseOmitsNewFields", []edit{
+		{"node/node/dispatch.go", "request.AnswerEncoding = sender.GetWireVersion()", ""},
+	}},
+})
+
+// These violate the rules of format 4.
+var _ = registerMutants([]mutant{
+	{"pruned-change-counts-as-idle", "internal/replication/history.TestOnlyPrunedVersionsWithoutAChangeAreIdle", []edit{
+		{"replication/history/summaries.go", "a.state.IdleRecordCount = 0", "_ = version"},
+	}},
+	{"range-write-ignores-md5", "internal/replication/history.TestRangeWriteTakesOnlyAMarkedMD5", []edit{
+		{"replication/history/ranges.go", "PartCount == WholeFilePartCount", "PartCount == 0"},
+	}},
+	{"usage-is-recounted-twice", "internal/node/gc.TestScrubCorrectsAWrongCountOnce", []edit{
+		{"replication/history/usage.go", " && !a.state.IsRecounted", ""},
+	}},
 })

@@ -64,10 +64,13 @@ func AppendVersion(buffer []byte, value Value, version Version) []byte {
 }
 
 // Encode returns the encoding of value.
-func Encode(value Value) []byte {
+func Encode(value Value) []byte { return EncodeVersion(value, newestVersion) }
+
+// EncodeVersion is Encode for a connection of version.
+func EncodeVersion(value Value, version Version) []byte {
 	c := codecs.Get().(*Codec)
 	defer c.release()
-	c.buffer, c.version = c.scratch[:0], newestVersion
+	c.buffer, c.version = c.scratch[:0], version
 	value.Code(c)
 	if len(c.buffer) > scratchSize {
 		return c.buffer
@@ -93,7 +96,7 @@ func DecodeVersion(data []byte, value Value, version Version) error {
 // IsDecoding reports whether the pass writes to the fields.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 
-// HasVersion reports whether to code the fields that version has added. A type that is also stored must not call it.
+// HasVersion reports whether to code the fields that version has added. A stored value has all fields.
 func (c *Codec) HasVersion(version Version) bool { return c.version >= version }
 
 // HasTrailingFields reports whether to code the last fields of a value, which are omitted unless areSet.

@@ -2,6 +2,7 @@ package content
 
 import (
 	"context"
+	"crypto/md5"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/engine"
@@ -47,7 +48,26 @@ func (d *Draft) Prepare(ctx context.Context, shared *Version) (*Prepared, error)
 	if err := d.compactPieces(ctx); err != nil {
 		return nil, err
 	}
+	if d.size <= erasure.InlineLimit {
+		return d.prepareSmallRanges(ctx)
+	}
 	return d.prepareRanges(ctx)
+}
+
+// prepareSmallRanges also reads the unchanged ranges, because the ETag of a small file is its MD5.
+func (d *Draft) prepareSmallRanges(ctx context.Context) (*Prepared, error) {
+	data := make([]byte, d.size)
+	if err := d.ReadAt(ctx, data, 0); err != nil {
+		return nil, err
+	}
+	prepared, err := d.prepareRanges(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if prepared.Body.Content.ETag = (history.ETag{MD5: md5.Sum(data)}); prepared.Pieces != nil {
+		prepared.Body.Content.ETag.PartCount = history.WholeFilePartCount
+	}
+	return prepared, nil
 }
 
 func (d *Draft) prepareInlineFile(ctx context.Context) (*Prepared, error) {

@@ -54,7 +54,13 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 	w.refusingHome = wire.Home{}
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
-	r.callHome(home, class, request, &a.reply, a.receiveReply)
+	if request.SentBefore.ClockID == 0 && r.mayHomeTakeUndatedWrite() {
+		// The reply to the probe stands for the refusal.
+		a.reply.Attempt.Err = errClockUnknown
+		r.callHome(home, class, new(wire.Probe), &a.reply.HomeState, a.receiveReply)
+	} else {
+		r.callHome(home, class, request, &a.reply, a.receiveReply)
+	}
 	a.timer = r.env.Clock.AfterFunc(checkInterval, func() { w.events.Run(a.checkHome) })
 	w.interruptStep = func() { a.endAttempt(wire.Attempt{Err: w.cancelCause, HasUnresolvedCopy: true}) }
 }

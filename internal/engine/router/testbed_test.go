@@ -30,6 +30,8 @@ type fakeGateway struct {
 	health                     wire.Health
 	callError                  error
 	delay                      time.Duration
+	// clock is in the replies to probes.
+	clock wire.ClockReading
 	// replies answer the first writes. Later ones succeed.
 	replies []wire.WriteReply
 	// lacksQuorum makes each write fail at the timeout that a coordinator would have.
@@ -86,7 +88,7 @@ func (b *testbed) GetHealth(id cluster.GatewayID) wire.Health {
 
 func (b *testbed) Call(id cluster.GatewayID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
 	gateway := &b.gateways[slices.Index(b.order, id)]
-	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&wire.HomeState{Delay: gateway.delay})
+	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&wire.HomeState{Delay: gateway.delay, Clock: gateway.clock})
 	if class != wire.ClassProbe {
 		// A probe on the connection of the writes would wait behind them.
 		latency = gateway.writeLatency

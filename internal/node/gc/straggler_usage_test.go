@@ -32,3 +32,27 @@ func TestUsageIsNotCountedFromAStateThatLacksBatchesOfAnEarlierFormat(t *testing
 	f.Clock.Advance(time.Hour)
 	require.Equal(t, history.Usage{StoredBytes: 13, IsCounted: true}, f.getState().Usage)
 }
+
+func TestScrubCorrectsAWrongCountOnce(t *testing.T) {
+	f := newFixtureOfAnEarlierFormat(t)
+	applyCorrection := func(usage history.Usage) {
+		f.applyChange(history.Change{Kind: history.ChangeCorrectUsage, Usage: &usage})
+	}
+	applyCorrection(history.Usage{StoredBytes: 3})
+	f.Clock.Advance(time.Second)
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.Clock.Advance(time.Hour)
+	require.EqualValues(t, 3, f.getState().Usage.StoredBytes)
+	runScrub := func(serial uint64) {
+		for _, node := range f.Nodes {
+			node.Node.GetRepairer().RequestScrub(serial)
+		}
+		f.Clock.Advance(time.Hour)
+	}
+	runScrub(1)
+	applyCorrection(history.Usage{StoredBytes: 4, IsCounted: true})
+	state := f.getState()
+	require.Equal(t, history.Usage{StoredBytes: 7, IsCounted: true}, state.Usage)
+	runScrub(2)
+	require.Equal(t, state.Head, f.getState().Head)
+}

@@ -10,7 +10,14 @@ import (
 // usageDelay separates the members' counts of one allocation, so that the first usually serves all.
 const usageDelay = time.Minute
 
-// runUsageCount commits the usage of what an allocation stored before format 3.
+// VerifyUsage schedules a count of the allocation's usage on one member. The format 3 release could commit a straggler's wrong count.
+func (c *Collector) VerifyUsage(allocation cluster.AllocationID) {
+	if group, slot := c.findMembership(allocation.Group); group != nil && getTurn(allocation.Group, slot) == 0 {
+		c.usageCounts.Add(allocation, 0)
+	}
+}
+
+// runUsageCount commits the usage of what an allocation stored before format 3, or corrects that count once.
 func (c *Collector) runUsageCount(allocation cluster.AllocationID, done func(error)) {
 	if c.repairer.ExpediteFirstCheck(allocation) {
 		done(errMayLackKeys)
@@ -22,7 +29,7 @@ func (c *Collector) runUsageCount(allocation cluster.AllocationID, done func(err
 		return
 	}
 	defer snapshot.Close()
-	if group, _ := c.findMembership(allocation.Group); group == nil || state.Usage.IsCounted {
+	if group, _ := c.findMembership(allocation.Group); group == nil || state.IsRecounted || state.Head.Version == 0 {
 		done(nil)
 		return
 	}
@@ -30,7 +37,12 @@ func (c *Collector) runUsageCount(allocation cluster.AllocationID, done func(err
 		c.upgradeFormat(allocation, state.Head.Version, done)
 		return
 	}
-	change := history.Change{Kind: history.ChangeCorrectUsage, Usage: new(history.ComputeUsageCorrection(snapshot, allocation, &state))}
+	correction := history.ComputeUsageCorrection(snapshot, allocation, &state)
+	if correction.IsCounted = state.Usage.IsCounted; correction == (history.Usage{IsCounted: true}) {
+		done(nil)
+		return
+	}
+	change := history.Change{Kind: history.ChangeCorrectUsage, Usage: &correction}
 	c.submitChanges(allocation, state.Head.Version, []history.Change{change}, func(_ uint64, err error) { done(err) })
 }
 

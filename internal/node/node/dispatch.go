@@ -117,6 +117,7 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 	switch request := request.(type) {
 	case *wire.Read:
 		request.Query.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
+		request.AnswerEncoding = sender.GetWireVersion()
 		return n.serveRead(sender, request, responder, a)
 	case *wire.Accept:
 		request.Rights = sender.GetRights(request.Allocation)

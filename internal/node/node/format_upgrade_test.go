@@ -53,6 +53,19 @@ func TestOneBatchUpgradesOnceSevenMembersKnowTheClusterVersion(t *testing.T) {
 	require.Equal(t, history.CurrentFormat, readFormat(created))
 }
 
+func TestAnswerToThePreviousReleaseOmitsNewFields(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	allocation := c.CreateAllocation()
+	current, previous := c.NewClient(allocation), c.NewClient(allocation)
+	previous.WireVersion = wire.MinVersion
+	for range 2 * history.RetainedRecords {
+		current.RequireApplied(current.MakeChange(history.Change{Kind: history.ChangePrune, Version: history.RetainedRecords}))
+	}
+	query := history.Query{Kind: history.QueryState}
+	require.Positive(t, current.Read(query).Answer.State.IdleRecordCount)
+	require.Zero(t, previous.Read(query).Answer.State.IdleRecordCount)
+}
+
 func TestClientOfThePreviousReleaseWritesBehindAnAbandonedUpgrade(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
 	allocation := c.CreateAllocation()

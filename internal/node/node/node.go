@@ -92,6 +92,7 @@ func Start(config Config) *Node {
 	n.repairer = repair.New(config.Config, n)
 	n.collector = gc.New(config.Config, config.Collection, n, n.repairer)
 	n.handovers = handover.New(config.Config, n, n.repairer)
+	n.repairer.ObserveAllocation = n.collector.VerifyUsage
 	n.collector.Start()
 	n.repairer.Start()
 	n.handovers.HandleMapChange()

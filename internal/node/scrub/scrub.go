@@ -57,6 +57,9 @@ func (s *scrubState) Code(c *codec.Codec) {
 // Scrubber reads every fragment that the committed histories name, in passes over the node's replicas.
 type Scrubber struct {
 	*host.Host
+	// ObserveAllocation, if set before the first pass, is called once a pass has checked the keys of an allocation.
+	ObserveAllocation func(cluster.AllocationID)
+
 	replicator         *catchup.Replicator
 	rebuilder          *rebuild.Rebuilder
 	interval           time.Duration

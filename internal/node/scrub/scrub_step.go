@@ -68,6 +68,9 @@ func (s *scrubStep) scrubAllocation() bool {
 		s.cursor = scrubCursor{allocation: s.cursor.allocation, key: cluster.UniqueID{}.AppendKey(nil)}
 		s.scrubber.replicator.CheckCompleteness(s.cursor.allocation)
 		s.scrubber.contentComparisons.Add(s.cursor.allocation, 0)
+		if observe := s.scrubber.ObserveAllocation; observe != nil {
+			observe(s.cursor.allocation)
+		}
 	}
 	if s.ranges == nil {
 		s.listRanges()

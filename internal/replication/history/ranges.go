@@ -125,6 +125,9 @@ func (a *applier) applyWriteRanges(change *Change) Status {
 		PieceHole: makeExtentIndex([]Extent{{Length: MaxFileSize}}),
 	}
 	file := &File{ETag: derivePiecesETag(change, source), Attributes: change.Attributes}
+	if a.hasFormat(4) && change.Content.ETag.PartCount == WholeFilePartCount {
+		file.ETag = ETag{MD5: change.Content.ETag.MD5}
+	}
 	for _, piece := range change.Pieces {
 		extents, isValid := indexes[piece.Kind].slicePiece(piece)
 		if !isValid {
@@ -155,6 +158,10 @@ func (f *File) appendExtent(added Extent) {
 	}
 	f.Extents = append(f.Extents, added)
 }
+
+// WholeFilePartCount, which no upload has, marks the Content.ETag of a ChangeWriteRanges whose MD5 is that of the resulting file.
+// A new field would keep clients of wire version 3 from parsing each such batch. Format 3 derives the ETag regardless.
+const WholeFilePartCount = MaxParts + 1
 
 // derivePiecesETag identifies the result of change without reading it. It has the "hex-1" form, because it is no MD5 of the data.
 func derivePiecesETag(change *Change, source *File) ETag {

@@ -141,6 +141,11 @@ type Result struct {
 	SnapshotVersion uint64
 }
 
+// HasChangedFiles reports whether this copy of the operation has written, deleted or renamed a file.
+func (r *Result) HasChangedFiles() bool {
+	return r.Status == StatusOK && !r.Duplicate && r.FileCount > 0
+}
+
 // GetFileVersion returns the version to give the writer for a later ConditionVersion.
 // After a superseded write the path has Version with another writer's content,
 // so this returns the preceding version, which that path can never have again.

@@ -86,6 +86,8 @@ type State struct {
 	PrunedVersion uint64
 	// SummaryCount and SummarizedResultCount describe the summaries of the last pruned records.
 	SummaryCount, SummarizedResultCount uint64
+	// IdleRecordCount counts the last pruned versions that changed no file. It may be too low.
+	IdleRecordCount uint64
 	// KeptFileCount counts the earlier versions that the horizon has passed, and that are not released.
 	KeptFileCount uint64
 
@@ -106,6 +108,8 @@ type State struct {
 	Usage                    Usage
 	Spread                   SpreadState
 	Snapshots                SnapshotState
+	// IsRecounted is set by the second correction of Usage.
+	IsRecounted bool
 }
 
 // Code implements codec.Value.
@@ -122,6 +126,10 @@ func (s *State) Code(c *codec.Codec) {
 	fields.CodeField(13, s.Usage != Usage{}, func() { s.Usage.Code(c) })
 	fields.CodeField(14, s.Spread != SpreadState{}, func() { s.Spread.Code(c) })
 	fields.CodeField(20, s.Snapshots != SnapshotState{}, func() { s.Snapshots.Code(c) })
+	if c.HasVersion(4) {
+		fields.CodeUint(21, &s.IdleRecordCount)
+		fields.CodeFlag(22, &s.IsRecounted)
+	}
 	fields.End()
 	codec.Int(c, &s.Time)
 	c.Bool(&s.Deleted)
@@ -141,6 +149,12 @@ func (s *State) Code(c *codec.Codec) {
 
 // GetUsedBytes returns the usage that counts towards the quota. Earlier versions do not count.
 func (s *State) GetUsedBytes() int64 { return s.FileBytes + s.UploadBytes }
+
+// IsUnchangedBetween reports whether the versions above firstVersion, up to lastVersion, are known to have changed no file.
+func (s *State) IsUnchangedBetween(firstVersion, lastVersion uint64) bool {
+	return lastVersion <= s.Head.Version &&
+		(s.LastChangeVersion <= firstVersion || (s.PrunedVersion-s.IdleRecordCount <= firstVersion && lastVersion <= s.PrunedVersion))
+}
 
 // IsStale reports whether the next batch would give StatusStale to an operation with knownVersion.
 func (s *State) IsStale(knownVersion uint64) bool {

@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -99,6 +100,12 @@ func (a *applier) summarizeRecord() {
 	version := a.state.PrunedVersion + 1
 	summary, size := mustLoadSummary(a.effects.Writes, a.keys, &a.state, version)
 	a.work += keyWork + size
+	if a.hasFormat(4) {
+		a.state.IdleRecordCount++
+		if slices.ContainsFunc(summary.operations, func(operation operationSummary) bool { return operation.result.HasChangedFiles() }) {
+			a.state.IdleRecordCount = 0
+		}
+	}
 	if a.state.SummaryCount == 0 && a.hasExpired(&summary) {
 		a.deleteRequests(version, &summary)
 		return

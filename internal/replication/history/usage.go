@@ -52,12 +52,15 @@ func (a *applier) countRetainedBytes(difference int64) {
 	}
 }
 
-// applyCorrectUsage applies only the first correction. From the first batch of format 3 on, what the counts omit is constant.
+// applyCorrectUsage applies only the first correction, and from format 4 the first that was computed from counts which include that one.
+// From the first batch of format 3 on, the error of the counts changes only by a correction.
 func (a *applier) applyCorrectUsage(change *Change) Status {
-	if usage := &a.state.Usage; !usage.IsCounted {
+	usage := &a.state.Usage
+	isRecount := a.hasFormat(4) && usage.IsCounted && change.Usage.IsCounted && !a.state.IsRecounted
+	if !usage.IsCounted || isRecount {
 		usage.StoredBytes += change.Usage.StoredBytes
 		usage.RetainedBytes += change.Usage.RetainedBytes
-		usage.IsCounted = true
+		usage.IsCounted, a.state.IsRecounted = true, isRecount
 	}
 	return StatusOK
 }

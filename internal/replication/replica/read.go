@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 
-	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -44,7 +43,7 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 		reply.Status = wire.StatusNotReady
 		return nil
 	}
-	reply.Answer = codec.Encode(answer)
+	reply.Answer = request.EncodeAnswer(answer)
 	blob, inline := answer.GetInlineBlob()
 	if !inline || !request.WithFragment {
 		return nil
@@ -87,7 +86,7 @@ func (r *Replica) DetachRead(request *wire.Read, reply *wire.ReadReply) (finish 
 	snapshot := r.OpenStateTransfer()
 	return func() {
 		defer snapshot.Close()
-		reply.Answer = codec.Encode(history.AnswerQuery(snapshot.base, snapshot.allocation, &snapshot.State, &request.Query))
+		reply.Answer = request.EncodeAnswer(history.AnswerQuery(snapshot.base, snapshot.allocation, &snapshot.State, &request.Query))
 	}
 }
 

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -27,6 +28,13 @@ type Read struct {
 	LogAge  time.Duration
 	// Timeout, unless 0, is the sender's remaining time. A member whose disk has not begun the read by then answers StatusNotReady.
 	Timeout time.Duration
+	// AnswerEncoding is not encoded. The member's node sets it to the version of the sender's connection.
+	AnswerEncoding Version
+}
+
+// EncodeAnswer returns ReadReply.Answer, without the fields that the sender cannot decode.
+func (m *Read) EncodeAnswer(answer *history.Answer) []byte {
+	return codec.EncodeVersion(answer, cmp.Or(m.AnswerEncoding, MaxVersion))
 }
 
 // GetKind implements Request.

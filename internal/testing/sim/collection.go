@@ -20,6 +20,9 @@ func (m *allocationModel) checkCollection(decided *history.Operation, result *hi
 	if result.Status != history.StatusOK || result.Duplicate {
 		return
 	}
+	if kind == history.ChangeCorrectUsage {
+		s.failf("collection: version %d corrects the usage by %+v", result.Version, *decided.Changes[0].Usage)
+	}
 	s.markIf(kind == history.ChangeAbortBlob, markBlobExpired)
 	s.markIf(kind == history.ChangeAbortUpload, markUploadExpired)
 	before, after := &m.versions[result.Version-1], m.getLatest()

@@ -160,7 +160,9 @@ func (m *allocationModel) checkReadResult(options *coordinator.ReadOptions, minV
 	version := &m.versions[max(answer.Version, minVersion)]
 	expected := history.AnswerQuery(version.view, m.id, &version.state, query)
 	expected.Version = answer.Version
-	if !bytes.Equal(codec.Encode(&answer), codec.Encode(expected)) {
+	// An earlier client gets no later field.
+	actual := codec.Encode(&answer)
+	if !bytes.Equal(actual, codec.Encode(expected)) && !bytes.Equal(actual, codec.EncodeVersion(expected, wire.MinVersion)) {
 		s.failf("stale read: answer to %+v at version %d is not the decided one at version %d",
 			*query, answer.Version, version.state.Head.Version)
 	}
