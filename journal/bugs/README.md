@@ -294,8 +294,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
 - Open: [`key revoke NAME` is repeated after an unknown outcome: it answers "not found", and does not wait for the nodes](open-access-repeated-revocation-is-not-found.md)
-- Open: [`watch --since` names a version from before the key's grant: it waits for the next change before it exits with 6](open-access-watch-from-before-grant-waits.md)
-- Open: [`put -r` is killed, someone deletes files that it had just stored, and it is repeated: those files return](open-client-repeated-put-restores-deleted-file.md)
 - Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
 - Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)

@@ -12,4 +12,3 @@ The authors and testers of the fixes to the format 3 release, all models, report
 | Nodes | The expiry of a multipart upload begins without checking for a quorum |
 | S3 | A deletion in the first second of an interrupted attempt gives its repetition at another gateway no conflict |
 | Working copies | `get -r --delete` leaves a directory that had no marker, and the next `put -r` stores it |
-| Pruning | The release of spread content still rests on one member's list, after its check for absent keys |

@@ -9,8 +9,9 @@ Status: current
 **Fix.** The node compares its tail with the members' history. It accepts a rollback if the replacing batch names its own as undone, or if at most three witnesses differ between the two: [three old disks](three-old-disks.md) undo no write.
 Otherwise it keeps its data until an admin decides.
 
-**What remains.** A pruned batch leaves only its ballot. To keep the data then too would need an admin for each node that was down with an ordinary interrupted write. `TestKnownBugTentativeBatchOfAnotherPrunedLineageIsReleased` shows it.
+**After a prune,** the node still erased it, because a pruned batch leaves only its ballot. An equal ballot proves that the members kept the batch, and for any other the node now keeps its data.
+That was too costly while the check covered each interrupted write. A certified one is rolled back only if its certificates, and two of its holders, are unreachable during the recovery. One of those nodes must then also be replaced, and return after the retention, before it waits for an admin without need.
 
-**Tests.** `TestTentativeBatchOfAnotherLineageIsKept`, `TestRolledBackTentativeBatchIsReleased`, and the mutant `lost-tail-is-released`.
+**Tests.** `TestTentativeBatchOfAnotherLineageIsKept`, `TestRolledBackTentativeBatchIsReleased`, `TestTentativeBatchOfAnotherPrunedLineageIsKept`, `TestCertifiedBatchThatTheMembersHavePrunedIsReleased`, and the mutants `lost-tail-is-released` and `lost-pruned-tail-is-released`.
 
 **Cost.** The first rule also kept an ordinary interrupted write after a power cut. It now covers [only a batch that others provably stored](power-cut-blocked-release.md).

@@ -19,6 +19,7 @@ The bound of a [base version](../../docs/protocol.md#base-versions) moves to the
 | Mark the batches of the new rule, and judge them more strictly | It needs a format, and would only roll back more unacknowledged writes while members are unreachable. |
 
 **What remains.** Three old disks among exactly seven holders hide the write from a read that asks only them and the other three.
+[The argument](#why-no-rule-covers-three-among-seven) is below.
 Two old disks among exactly seven can cause a false conflict: five certificates are also what a write leaves that still waits for its quorum, and an overlapping save must conflict with that.
 The runs of the members would tell the two apart, but a coordinator knows the witnesses only of batches that are still tentative. Slack for two in every case would hide real conflicts in a healthy cluster.
 
@@ -27,3 +28,27 @@ The simulator now also checks the deletions of extra fragments, and allows a fal
 
 **Cost.** A small save takes two rounds instead of one while a member is down or slow, and waits 0.5 to 5 ms for one whose failure is not yet noticed.
 It was not timed again. Before wide batches, the same rule had a median of 3.4 to 4.1 ms instead of 2.3 to 2.6 with one node paused or killed.
+
+## Why no rule covers three among seven
+
+Compare two runs from one fully repaired state, in which the path is absent. Members 7 to 9 are cut off in both.
+
+| Run A | Run B |
+|---|---|
+| Members 0 to 6 acknowledge a write, as P6 requires | Nobody writes |
+| Members 0 to 2 restart on images from just before it | Members 0 to 2 restart on their own disks |
+| Members 3 to 6 and the writer become unreachable, and 7 to 9 return | The same, because 3 to 6 are lost for good |
+
+A reader now reaches members 0 to 2 and 7 to 9. Their disks, run IDs and messages are equal in both runs. In run B, P2 requires the answer "absent": the allocation was repaired, and has lost four nodes. So the reader gives that answer in run A too.
+
+Only a process outside those six could tell the runs apart, and it must have heard of the write before the acknowledgement.
+
+| Option | Why not |
+|---|---|
+| The controllers, or other nodes, record each write before its acknowledgement | P6 requires writes whenever any seven members are reachable, and the design keeps the controllers out of a write. They learn the disks' positions within a second, which already leaves only that second. |
+| Members 7 to 9 record it | They are unreachable. With one of them, the write has eight holders, and survives. |
+| A restarted member answers only after it has compared with a seventh | After a power cut that destroys four nodes, the other six would never answer again, against P2. |
+| A counter in the node that no image restores, such as a TPM's | It is hardware outside the design, would be raised for each sync, and is restored with a virtual machine. |
+
+A restarted member already compares its histories for up to a second, and the holders decide their tail within seconds. So with all ten reachable, only a read within those seconds can miss the write, and only if its `Commit` was lost too.
+Asking a seventh member after three restarts would shorten that, but not end it, because a slow member looks like a lost one.

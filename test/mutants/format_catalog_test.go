@@ -31,6 +31,12 @@ var _ = registerMutants([]mutant{
 	{"range-write-ignores-md5", "internal/replication/history.TestRangeWriteTakesOnlyAMarkedMD5", []edit{
 		{"replication/history/ranges.go", "PartCount == WholeFilePartCount", "PartCount == 0"},
 	}},
+	{"range-list-is-unconfirmed", "internal/node/repair.TestKeyThatVanishesAfterItsCheckDeletesNoSpreadContent", []edit{
+		{"node/gc/range_check.go", "case reply.HasOmittedBlob:", "case false:"},
+	}},
+	{"lost-pruned-tail-is-released", "internal/node/repair.TestTentativeBatchOfAnotherPrunedLineageIsKept", []edit{
+		{"node/rebuild/release_tail.go", "reply.PrunedBallot != record.GetBallot()", "false"},
+	}},
 	{"usage-is-recounted-twice", "internal/node/gc.TestScrubCorrectsAWrongCountOnce", []edit{
 		{"replication/history/usage.go", " && !a.state.IsRecounted", ""},
 	}},

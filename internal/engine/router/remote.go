@@ -56,7 +56,7 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
 	if request.SentBefore.ClockID == 0 && r.mayHomeTakeUndatedWrite() {
 		// The reply to the probe stands for the refusal.
-		a.reply.Attempt.Err = errClockUnknown
+		a.reply.Err = errClockUnknown
 		r.callHome(home, class, new(wire.Probe), &a.reply.HomeState, a.receiveReply)
 	} else {
 		r.callHome(home, class, request, &a.reply, a.receiveReply)

@@ -88,7 +88,8 @@ func (b *testbed) GetHealth(id cluster.GatewayID) wire.Health {
 
 func (b *testbed) Call(id cluster.GatewayID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
 	gateway := &b.gateways[slices.Index(b.order, id)]
-	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&wire.HomeState{Delay: gateway.delay, Clock: gateway.clock})
+	latency, callError := gateway.probeLatency, gateway.callError
+	answer := codec.Value(&wire.HomeState{Delay: gateway.delay, Clock: gateway.clock})
 	if class != wire.ClassProbe {
 		// A probe on the connection of the writes would wait behind them.
 		latency = gateway.writeLatency

@@ -233,6 +233,8 @@ func (c *Collector) Serve(request wire.Request, reply func(codec.Value)) {
 		c.serveCheckPrune(request, func(answer *wire.CheckPruneReply) { reply(answer) })
 	case *wire.CheckReleased:
 		reply(c.serveCheckReleased(request))
+	case *wire.CheckRanges:
+		reply(c.serveCheckRanges(request))
 	case *wire.CheckStaging:
 		reply(c.serveCheckStaging(request))
 	case *wire.ReportLowSpace:

@@ -30,7 +30,7 @@ func (c *Collector) observeSpreading(allocation cluster.AllocationID, state *his
 
 // runReleases takes one step of an owner's committed queue in each data allocation. Each step may be repeated at any later time.
 func (c *Collector) runReleases(owner cluster.AllocationID, done func(error)) {
-	// The closing of a range deletes each blob that this member does not list, so an absent key would destroy a current file.
+	// Before cluster version 4, no other member confirms the lists of this one.
 	if c.repairer.ExpediteFirstCheck(owner) {
 		done(errMayLackKeys)
 		return
@@ -42,7 +42,8 @@ func (c *Collector) runReleases(owner cluster.AllocationID, done func(error)) {
 	}
 	releases := history.ListReleases(snapshot, owner)
 	snapshot.Close()
-	if group, _ := c.findMembership(owner.Group); group == nil || len(releases) == 0 {
+	group, _ := c.findMembership(owner.Group)
+	if group == nil || len(releases) == 0 {
 		done(nil)
 		return
 	}
@@ -55,19 +56,29 @@ func (c *Collector) runReleases(owner cluster.AllocationID, done func(error)) {
 		}
 	})
 	for _, release := range releases {
-		c.submitChanges(release.Location, 0, release.Deletions, func(_ uint64, err error) {
+		c.confirmRanges(group, owner, state.Head.Version, release, func(err error) {
 			if err != nil {
 				round.FinishCall(err)
-				return
+			} else {
+				c.commitRelease(owner, state.Head.Version, release, round.FinishCall)
 			}
-			c.submitChanges(owner, state.Head.Version, release.Finishes, func(_ uint64, err error) {
-				if err == nil && release.IsPartial {
-					c.releases.Add(owner, commitDelay)
-				}
-				round.FinishCall(err)
-			})
 		})
 	}
+}
+
+func (c *Collector) commitRelease(owner cluster.AllocationID, version uint64, release history.Release, done func(error)) {
+	c.submitChanges(release.Location, 0, release.Deletions, func(_ uint64, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		c.submitChanges(owner, version, release.Finishes, func(_ uint64, err error) {
+			if err == nil && release.IsPartial {
+				c.releases.Add(owner, commitDelay)
+			}
+			done(err)
+		})
+	})
 }
 
 // runOwnerCheck deletes a data allocation once a read quorum shows that its owner has committed its own deletion. Nothing else proves that.

@@ -298,12 +298,31 @@ func TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased(t *testing.T) {
 	t.Skip("known bug: a node erases its copy of a batch of the fast path once members with old disks have decided another at that version")
 }
 
-func TestKnownBugTentativeBatchOfAnotherPrunedLineageIsReleased(t *testing.T) {
+func TestTentativeBatchOfAnotherPrunedLineageIsKept(t *testing.T) {
 	c, client, release := loseAcknowledgedTail(t, true)
 	pruneWithoutNode(c, client)
 	c.Clock.Advance(time.Second)
-	require.NoError(t, runRelease(t, c, release), "the bug no longer shows")
-	t.Skip("known bug: a node erases its acknowledged tentative batch once the members have pruned another at that version")
+	require.ErrorIs(t, runRelease(t, c, release), rebuild.ErrHistoryUnknown)
+}
+
+func TestCertifiedBatchThatTheMembersHavePrunedIsReleased(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "common")
+	c.RequireConverged(time.Minute)
+	c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
+		return request.GetKind() == wire.KindCommit || to == cluster.MemberCount
+	}
+	client.Put("file", "acknowledged")
+	client.Kill()
+	release := makeTailRelease(t, c, client.Allocation)
+	c.DropRequest = nil
+	c.RequireConverged(time.Minute)
+	pruneWithoutNode(c, c.NewClient(client.Allocation))
+	c.Clock.Advance(time.Second)
+	_, isRetained := history.LoadRecord(c.Nodes[1].Store, client.Allocation, release.CertifiedVersion)
+	require.False(t, isRetained)
+	release.Transport = c.Nodes[1].Process
+	require.NoError(t, runRelease(t, c, release))
 }
 
 func TestRolledBackTentativeBatchIsReleased(t *testing.T) {

@@ -9,12 +9,28 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
+// firstCollector holds slot 1, whose turn is the first in group 1.
+const firstCollector = 2
+
 func TestUncheckedReplicaDeletesNoSpreadContent(t *testing.T) {
-	// firstCollector holds slot 1, whose turn is the first in group 1.
-	const firstCollector = 2
+	requireSpreadContentOutlastsAbsentKey(t, func(c *nodetest.Cluster) {
+		c.ClusterVersions = map[cluster.NodeID]wire.Version{firstCollector: wire.MinVersion}
+		upgradeNodes(c, firstCollector)
+		getRepairer(c, firstCollector).StallCompletenessChecks()
+		require.True(t, c.Clock.AdvanceUntil(time.Minute, c.Nodes[firstCollector].Node.IsReady))
+	})
+}
+
+func TestKeyThatVanishesAfterItsCheckDeletesNoSpreadContent(t *testing.T) {
+	requireSpreadContentOutlastsAbsentKey(t, func(*nodetest.Cluster) {})
+}
+
+// requireSpreadContentOutlastsAbsentKey calls prepare after firstCollector has lost the key of a published blob.
+func requireSpreadContentOutlastsAbsentKey(t *testing.T, prepare func(*nodetest.Cluster)) {
 	c, owner := startCluster(t)
 	data := c.NewClient(c.CreateAllocation())
 	counters := history.BlobRange{First: 100, Count: 10}
@@ -36,9 +52,7 @@ func TestUncheckedReplicaDeletesNoSpreadContent(t *testing.T) {
 
 	store := c.Nodes[firstCollector].Store
 	store.Write([]kv.Mutation{{Key: blob.ID.AppendKey(kv.MakeKey(kv.SpaceBlob, owner.Allocation, cluster.UniqueKeyLength))}})
-	upgradeNodes(c, firstCollector)
-	getRepairer(c, firstCollector).StallCompletenessChecks()
-	require.True(t, c.Clock.AdvanceUntil(time.Minute, c.Nodes[firstCollector].Node.IsReady))
+	prepare(c)
 	applySpreadChange(owner, history.ChangeSealRange, history.SpreadChange{Peer: data.Allocation, Range: counters})
 	c.Clock.Advance(time.Minute)
 

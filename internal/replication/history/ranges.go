@@ -159,7 +159,7 @@ func (f *File) appendExtent(added Extent) {
 	f.Extents = append(f.Extents, added)
 }
 
-// WholeFilePartCount, which no upload has, marks the Content.ETag of a ChangeWriteRanges whose MD5 is that of the resulting file.
+// WholeFilePartCount marks the Content.ETag of a ChangeWriteRanges whose MD5 is that of the resulting file. No upload has it.
 // A new field would keep clients of wire version 3 from parsing each such batch. Format 3 derives the ETag regardless.
 const WholeFilePartCount = MaxParts + 1
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -150,6 +151,16 @@ func listPublishedBlobs(reader kv.Reader, keys keyBuilder, location cluster.Allo
 		}
 	}
 	return blobs
+}
+
+// HasOmittedBlob reports whether reader has a published blob in the range of closing that closing does not list.
+func HasOmittedBlob(reader kv.Reader, owner, location cluster.AllocationID, closing *SpreadChange) bool {
+	isListed := make(map[cluster.UniqueID]bool, len(closing.Blobs))
+	for _, blob := range closing.Blobs {
+		isListed[blob] = true
+	}
+	published := listPublishedBlobs(reader, keyBuilder{owner}, location, closing.Range)
+	return slices.ContainsFunc(published, func(blob cluster.UniqueID) bool { return !isListed[blob] })
 }
 
 // isCounterUsed reports whether another blob has the counter of blob. One blob for each counter bounds the published set.

@@ -70,6 +70,34 @@ func (m *CheckReleased) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Blobs, (*cluster.UniqueID).Code)
 }
 
+// CheckRanges asks whether the sender's list of each sealed range has every published blob. It needs cluster version 4.
+type CheckRanges struct {
+	Allocation, Location cluster.AllocationID
+	// Version is the sender's committed one.
+	Version uint64
+	Ranges  []history.SpreadChange
+}
+
+// GetKind implements Request.
+func (*CheckRanges) GetKind() Kind { return KindCheckRanges }
+
+// Code implements codec.Value.
+func (m *CheckRanges) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	m.Location.Code(c)
+	codec.Uint(c, &m.Version)
+	codec.Slice(c, &m.Ranges, (*history.SpreadChange).Code)
+}
+
+// CheckRangesReply is zero unless the member has a checked replica at the request's version or above.
+type CheckRangesReply struct{ IsCompared, HasOmittedBlob bool }
+
+// Code implements codec.Value.
+func (r *CheckRangesReply) Code(c *codec.Codec) {
+	c.Bool(&r.IsCompared)
+	c.Bool(&r.HasOmittedBlob)
+}
+
 // CheckStaging asks which of the staged blobs have a running uploader. Its reply lists those.
 type CheckStaging struct {
 	Allocation cluster.AllocationID

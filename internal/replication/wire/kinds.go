@@ -45,6 +45,7 @@ const (
 	KindCheckStaging   Kind = 57
 	KindReportLowSpace Kind = 58
 	KindCheckReleased  Kind = 59
+	KindCheckRanges    Kind = 60
 
 	KindWrite Kind = 64
 	KindProbe Kind = 65
@@ -89,6 +90,7 @@ var messages = [math.MaxUint8 + 1]Message{
 
 	KindCheckPrune:     describe[CheckPrune, CheckPruneReply]("check_prune", ServiceCollection, AccessNode, CategoryUnmeasured),
 	KindCheckReleased:  describe[CheckReleased, CheckReleased]("check_released", ServiceCollection, AccessNode, CategoryUnmeasured),
+	KindCheckRanges:    describe[CheckRanges, CheckRangesReply]("check_ranges", ServiceCollection, AccessNode, CategoryUnmeasured),
 	KindCheckStaging:   describe[CheckStaging, CheckStaging]("check_staging", ServiceCollection, AccessNode, CategoryUnmeasured),
 	KindReportLowSpace: describe[ReportLowSpace, StatusReply]("report_low_space", ServiceCollection, AccessNode, CategoryUnmeasured),
 
