@@ -157,6 +157,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A download by s5cmd or rclone mixes two versions](ranged-download-mixes-versions.md)
 - [rclone drops the permissions of directories](rclone-directory-permissions.md)
 - [rclone repeats an upload after a conflict, and replaces the other save](rclone-repeats-conflict.md)
+- [A read failed beside a writer with slow rounds](read-beside-slow-rounds.md)
 - [A node with a read-only hard disk restarted forever, and was healthy in between](read-only-hard-disk.md)
 - [A readable copy of a range was named as lost](readable-copy-named-as-lost.md)
 - [A rebalancing omitted promised moves, and overwrote a replacement](rebalancing-omissions.md)

@@ -33,8 +33,7 @@ A draft repeats a failed upload only if that had failed before the wait began, o
 **Cost.** While calls wait for over 250 ms, a process sends at most one ping to each member in 100 ms. A call that reaches only 6 members itself has 4.4 s for all its reads, even if a gateway could commit its write.
 A mount's call that finds no quorum fails after its `--timeout`, where a second attempt could double that.
 
-**Open.** With rounds of over a second, a reader's recovery preempts a live writer, and the read fails after 4 s (`TestKnownBugReadBesideAWriteFailsIfEachRoundTakesSeconds`).
-Letting it wait while its recovery runs would delay the refusal beside four members that answer pings but cannot vote.
+A reader beside a writer with slow rounds has [its own entry](read-beside-slow-rounds.md).
 
 ## A progress timer ended the wait
 

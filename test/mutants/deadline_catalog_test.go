@@ -15,6 +15,18 @@ var _ = registerMutants([]mutant{
 	{"six-members-prolong-a-decision", "internal/replication/coordinator.TestSixMembersDoNotProlongTheWaitForADecision", []edit{
 		{"replication/coordinator/read.go", "return min(progressAt, FindQuorumContact(env, r.group.ID))", "return progressAt"},
 	}},
+	{"reader-ignores-slow-rounds", "internal/replication/coordinator.TestReadWaitsForAWriterWithSlowRounds", []edit{
+		{"replication/coordinator/read_recovery.go", "writerRoundCount*roundTime+", ""},
+	}},
+	{"read-timeout-ignores-slow-rounds", "internal/replication/coordinator.TestReadOutlastsItsRecoveryWithSlowRounds", []edit{
+		{"replication/coordinator/read.go", "slowRoundCount*r.roundTime", "0"},
+	}},
+	{"replaced-connection-ends-download", "internal/replication/coordinator.TestStripeIsRequestedAgainAfterItsConnectionsAreReplaced", []edit{
+		{"replication/coordinator/stripe.go", "!errors.Is(err, wire.ErrConnectionReplaced)", "!errors.Is(err, nil)"},
+	}},
+	{"input-pauses-without-notice", "internal/transport/rpc.TestServerAnnouncesEachPauseOfItsInput", []edit{
+		{"transport/rpc/server_connection.go", "announcedCount != c.activeCount", "announcedCount < c.activeCount"},
+	}},
 	{"prune-uses-an-idle-ballot", "internal/replication/coordinator.TestPruneWithoutAQuorumLeavesListingsReadable", []edit{
 		{"replication/coordinator/coordinator.go", "s.Operation.Author == history.CollectorAuthor", "false"},
 	}},

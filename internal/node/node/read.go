@@ -7,16 +7,13 @@ import (
 	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-const (
-	// parkTimeout bounds the wait of a Read for a commit.
-	parkTimeout = 100 * time.Millisecond
-	// maxParkedReads applies to one replica. Further reads are answered at once.
-	maxParkedReads = 4096
-)
+// maxParkedReads applies to one replica. Further reads are answered at once.
+const maxParkedReads = 4096
 
 // pendingRead has the reply of BeginRead, and waits for a commit or for the disk.
 type pendingRead struct {
@@ -116,7 +113,7 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		read.arrivedAt = n.env.Clock.GetElapsed()
 	}
 	if reply.Status == wire.StatusOK && request.GetAwaitedVersion(reply) > reply.Committed && len(entry.parkedReads) < maxParkedReads {
-		read.deadline = n.env.Clock.GetElapsed() + parkTimeout
+		read.deadline = n.env.Clock.GetElapsed() + coordinator.ParkTimeout
 		entry.parkedReads = append(entry.parkedReads, read)
 		n.scheduleParkTimeout(entry)
 		n.unlockReplica(entry)

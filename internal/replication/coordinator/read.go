@@ -20,6 +20,9 @@ const (
 	maxHedgeInterval = 100 * time.Millisecond
 )
 
+// ParkTimeout bounds the time for which a member delays its reply to a Read, while it waits for a commit.
+const ParkTimeout = 100 * time.Millisecond
+
 // ReadOptions describes a linearizable read.
 type ReadOptions struct {
 	Query history.Query
@@ -128,6 +131,8 @@ type quorumRead struct {
 	lastSentAt time.Duration
 	contacted  cluster.SlotSet
 	recovery   recoverySchedule
+	// roundTime is that of the first voting reply, less ParkTimeout. Unlike the quorum's, it omits the wait for a member that was out.
+	roundTime time.Duration
 	// baseDeadline, unless 0, ends the wait of ReadOptions.asksAllMembers.
 	baseDeadline time.Duration
 	// conclusion is set once, and runs after the mutex is released.
@@ -223,9 +228,8 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 		// Progress can extend a read beyond stallTimeout.
 		Timeout: max(r.startedAt+stallTimeout-r.coordinator.env.Clock.GetElapsed(), refusalDelay),
 	}
-	var sentAt time.Duration
+	sentAt := r.coordinator.env.Clock.GetElapsed()
 	if startedAt := r.options.writeStartedAt; startedAt != nil {
-		sentAt = r.coordinator.env.Clock.GetElapsed()
 		request.WithLog, request.LogAge = true, sentAt-*startedAt+maxReportDelay
 	}
 	if r.rule.leadership != nil {
@@ -276,6 +280,9 @@ func (r *quorumRead) handleReply(slot cluster.Slot, sentAt time.Duration, reply 
 		return
 	}
 	if reply.Status == wire.StatusOK {
+		if r.rule.replied == 0 {
+			r.roundTime = max(r.coordinator.env.Clock.GetElapsed()-sentAt-ParkTimeout, 0)
+		}
 		r.rule.addReply(slot, reply)
 		if reply.Log != nil {
 			r.reports.addReport(baseReport{slot: slot, log: reply.Log, sentAt: sentAt, receivedAt: r.coordinator.env.Clock.GetElapsed()})
@@ -360,7 +367,7 @@ func (r *quorumRead) handleTimer() {
 		r.asked = r.pending
 		r.interval = min(2*r.interval, maxHedgeInterval)
 		r.timer.Reset(r.interval)
-		mustRecover = r.phase == phaseDecision && r.recovery.claimIfDue(env, r.rule.getHighestPromise(), elapsed)
+		mustRecover = r.phase == phaseDecision && r.recovery.claimIfDue(env, r.rule.getHighestPromise(), elapsed, r.roundTime)
 	}
 	r.endEvent()
 	if mustRecover {
@@ -393,6 +400,7 @@ func (r *quorumRead) findProgress() time.Duration {
 	env := r.coordinator.env
 	progressAt := findTransferProgress(env.Transport, r.group, cluster.DataCount, r.rule.replied, r.lastSentAt)
 	if r.phase == phaseDecision {
+		progressAt = max(progressAt, r.startedAt+min(slowRoundCount*r.roundTime, maxWorkTime))
 		return min(progressAt, FindQuorumContact(env, r.group.ID))
 	}
 	return progressAt

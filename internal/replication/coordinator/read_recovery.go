@@ -13,6 +13,13 @@ import (
 // batch's coordinator. It is long enough not to preempt one that is merely busy.
 const MinRecoveryDelay = 200 * time.Millisecond
 
+const (
+	// writerRoundCount rounds end a batch that a member already holds: its certificate and its Commit.
+	writerRoundCount = 2
+	// slowRoundCount rounds precede the timeout of a wait for a decision: the read's first, the writer's, and a recovery's three.
+	slowRoundCount = 1 + writerRoundCount + 3
+)
+
 // recoverySchedule decides when a waiting read runs a recovery. Every reader of a busy
 // file waits at once, and their recoveries would preempt each other and the writers. So
 // the delay is random, and starts again whenever a new ballot shows that someone else is at work.
@@ -24,10 +31,11 @@ type recoverySchedule struct {
 }
 
 // claimIfDue reports whether the caller must run a recovery now.
-func (s *recoverySchedule) claimIfDue(env *wire.Environment, promised cluster.Ballot, elapsed time.Duration) bool {
+func (s *recoverySchedule) claimIfDue(env *wire.Environment, promised cluster.Ballot, elapsed, roundTime time.Duration) bool {
 	if s.dueAt == 0 || s.promised != promised {
 		delay := min(MinRecoveryDelay+20*env.Transport.GetHedgeDelay(), stallTimeout/4)
-		s.promised, s.dueAt = promised, elapsed+delay+time.Duration(env.Random()%uint64(delay))
+		jitter := time.Duration(env.Random() % uint64(delay))
+		s.promised, s.dueAt = promised, elapsed+writerRoundCount*roundTime+delay+jitter
 	}
 	if s.isRunning || elapsed < s.dueAt {
 		return false

@@ -81,10 +81,10 @@ func TestWaitingReadsShareOneRecovery(t *testing.T) {
 func TestNewBallotPostponesRecoveryOfRead(t *testing.T) {
 	env := newScenario(t).newClient().env
 	var schedule recoverySchedule
-	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 1}, 0))
-	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, time.Second))
-	require.True(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, 2*time.Second))
-	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, 3*time.Second))
+	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 1}, 0, 0))
+	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, time.Second, 0))
+	require.True(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, 2*time.Second, 0))
+	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, 3*time.Second, 0))
 }
 
 // witnessRunID is the run of each member in the results of makeTentative.

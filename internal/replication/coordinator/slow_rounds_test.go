@@ -6,19 +6,33 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
-// All 10 members and the writer run, in virtual time. See journal/bugs/slow-rounds-lose-ballots.md.
-func TestKnownBugReadBesideAWriteFailsIfEachRoundTakesSeconds(t *testing.T) {
+func startSlowCluster(t *testing.T, roundTime time.Duration, downNodes ...cluster.NodeID) (*nodetest.Cluster, *nodetest.Client) {
 	c := nodetest.NewCluster(t, 1)
 	writer := c.NewClient(c.CreateAllocation())
+	c.KillNodes(downNodes...)
 	writer.Put("file", "first")
-	c.ExtraLatency = 2 * time.Second
-	prepareCount := c.RequestCounts[wire.KindPrepare]
+	c.ExtraLatency = roundTime
+	return c, writer
+}
+
+// readFile returns the duration and the error of a read by a new client.
+func readFile(t *testing.T, c *nodetest.Cluster, allocation cluster.AllocationID) (duration time.Duration, readErr error) {
+	startedAt := c.Clock.GetElapsed()
+	isDone, options := false, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: "file"}, WithData: true}
+	c.NewClient(allocation).Coordinator.Read(options, func(_ *coordinator.ReadResult, err error) { isDone, readErr = true, err })
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return isDone }))
+	return c.Clock.GetElapsed() - startedAt, readErr
+}
+
+// startWrites returns halfway through the first Accept of an endless sequence of puts.
+func startWrites(t *testing.T, c *nodetest.Cluster, writer *nodetest.Client) {
 	var submitNextPut func(history.Result, error)
 	submitNextPut = func(_ history.Result, err error) {
 		require.NoError(t, err)
@@ -26,12 +40,45 @@ func TestKnownBugReadBesideAWriteFailsIfEachRoundTakesSeconds(t *testing.T) {
 	}
 	submitNextPut(history.Result{}, nil)
 	c.Clock.Advance(c.ExtraLatency / 2)
+}
 
-	var readErr error
-	isDone, options := false, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: "file"}, WithData: true}
-	c.NewClient(writer.Allocation).Coordinator.Read(options, func(_ *coordinator.ReadResult, err error) { isDone, readErr = true, err })
-	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return isDone }))
-	require.Greater(t, c.RequestCounts[wire.KindPrepare], prepareCount, "the reader no longer contends for the ballot")
-	require.ErrorIs(t, readErr, wire.ErrUnavailable, "the bug no longer shows")
-	t.Skip("known bug: with rounds of 2 s, a reader contends with a live writer, and fails after 4 s")
+func TestReadWaitsForAWriterWithSlowRounds(t *testing.T) {
+	for roundTime, downNodes := range map[time.Duration][]cluster.NodeID{
+		600 * time.Millisecond: {1, 2, 3}, 1500 * time.Millisecond: {1, 2, 3}, time.Second: nil, 2 * time.Second: nil, 3 * time.Second: nil,
+	} {
+		c, writer := startSlowCluster(t, roundTime, downNodes...)
+		prepareCount := c.RequestCounts[wire.KindPrepare]
+		startWrites(t, c, writer)
+		_, err := readFile(t, c, writer.Allocation)
+		require.NoError(t, err, "roundTime=%v", roundTime)
+		require.Equal(t, prepareCount, c.RequestCounts[wire.KindPrepare], "roundTime=%v", roundTime)
+	}
+}
+
+func TestReadOutlastsItsRecoveryWithSlowRounds(t *testing.T) {
+	c, writer := startSlowCluster(t, 800*time.Millisecond, 1, 2, 3)
+	startWrites(t, c, writer)
+	writer.Kill()
+	_, err := readFile(t, c, writer.Allocation)
+	require.NoError(t, err)
+}
+
+func TestSlowRoundsDoNotDelayTheRefusalOfAReadWithoutAWriteQuorum(t *testing.T) {
+	c, writer := startSlowCluster(t, time.Second)
+	startWrites(t, c, writer)
+	writer.Kill()
+	c.KillNodes(1, 2, 3, 4)
+	duration, err := readFile(t, c, writer.Allocation)
+	require.ErrorContains(t, err, "undecided")
+	require.Less(t, duration, 4200*time.Millisecond)
+}
+
+// See journal/bugs/read-beside-slow-rounds.md.
+func TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds(t *testing.T) {
+	c, writer := startSlowCluster(t, 2*time.Second, 1, 2, 3)
+	startWrites(t, c, writer)
+	writer.Kill()
+	_, err := readFile(t, c, writer.Allocation)
+	require.ErrorIs(t, err, wire.ErrUnavailable, "the bug no longer shows")
+	t.Skip("known bug: with rounds of 2 s, the members' recoveries of a dead writer's batch preempt each other, and a read of it fails")
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -171,7 +172,8 @@ func (f *stripeFetch) askSource(source *fragmentSource) {
 		}
 		f.mutex.Lock()
 		defer f.endEvent()
-		source.isPending, source.hasFailed, f.errors[source.Slot] = false, err != nil, err
+		source.isPending, f.errors[source.Slot] = false, err
+		source.hasFailed = err != nil && !errors.Is(err, wire.ErrConnectionReplaced)
 		if err == nil && !f.isFinished {
 			f.request.Present[source.Slot] = reply.Fragments[0]
 			f.present.Add(source.Slot)

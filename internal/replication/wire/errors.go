@@ -27,6 +27,9 @@ var (
 // ErrNotSent is wrapped by a Transport error if the request certainly never left the process.
 var ErrNotSent = errors.New("request was not sent")
 
+// ErrConnectionReplaced is wrapped by a Transport error that says nothing against the node, so a repetition may succeed at once.
+var ErrConnectionReplaced = errors.New("the connection is silent, although a new one works")
+
 // statusError is a reply's status other than StatusOK.
 type statusError Status
 

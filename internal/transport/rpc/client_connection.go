@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -352,7 +353,12 @@ func (c *clientConnection) close(cause error) {
 	if c.idleTimer != nil {
 		c.idleTimer.Stop()
 	}
-	go failCalls(c.pending, c.lastWrittenID, cause)
+	lastWrittenID := c.lastWrittenID
+	if c.class == wire.ClassBulk && errors.Is(cause, wire.ErrConnectionReplaced) {
+		// A transfer takes an unsent request for a sign that its node is down.
+		lastWrittenID = math.MaxUint64
+	}
+	go failCalls(c.pending, lastWrittenID, cause)
 	c.pending = nil
 }
 

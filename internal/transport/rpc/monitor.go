@@ -100,13 +100,14 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 		// The server may be delaying its replies on purpose, but it answers a ping at once.
 		c.sendPingLocked()
 	}
-	// On a saturated link, silence says nothing about a connection. Nor does it in the other classes, whose servers pause their input.
-	mayBeDropped := c.class == wire.ClassForeground && !isDialing && c.peer.pool.getSilenceLimit(now) == minSilence
+	// On a saturated link, silence says nothing about a connection. Repair can wait for its timeout.
+	mayBeDropped := (c.class == wire.ClassForeground || c.class == wire.ClassBulk) &&
+		!isDialing && c.peer.pool.getSilenceLimit(now) == minSilence
 	if c.health.silence >= c.callTimeout/2 {
-		go c.failAfterSilence(mayBeDropped)
+		go c.failAfterSilence(mayBeDropped && c.class == wire.ClassForeground)
 		return false
 	}
-	if mayBeDropped && !c.hasTrialDial && !c.isServerBusy.Load() && c.health.silence >= c.callTimeout/trialDivisor {
+	if mayBeDropped && !c.hasTrialDial && !c.isServerBusy.Load() && c.health.silence >= c.getTrialDelay() {
 		c.hasTrialDial = true
 		go c.replaceIfDropped()
 	}

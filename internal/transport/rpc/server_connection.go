@@ -153,8 +153,14 @@ func (c *serverConnection) waitForCapacity() error {
 	if c.queue.byteCount >= chunkSize {
 		c.startWriter()
 	}
+	announcedCount := 0
 	for !c.closed && (c.activeCount >= maxActiveRequests || c.activeBytes >= maxActiveRequestBytes ||
 		c.queue.byteCount >= replyBackpressureSize) {
+		// No ping is read meanwhile. The notice keeps the client from replacing the connection before the next reply.
+		if announcedCount != c.activeCount {
+			announcedCount = c.activeCount
+			c.queueNotice(new(progressNotice))
+		}
 		c.startWriter()
 		c.hasCapacity.Wait()
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,10 +70,37 @@ func TestSilentConnectionIsReplacedBeforeItsTimeout(t *testing.T) {
 	require.NoError(t, f.callServer(nil), "the peer must not count as down")
 }
 
-func TestKnownBugSilentBulkConnectionIsNotRedialedBeforeItsTimeout(t *testing.T) {
+func TestSilentBulkConnectionIsReplacedBeforeItsTimeout(t *testing.T) {
 	t.Parallel()
-	f := startConfiguredFixture(t, serveEcho, ServerConfig{}, PoolConfig[string]{CallTimeout: defaultCallTimeout / backgroundTimeoutFactor})
+	f := startFixture(t, serveEcho)
 	f.openDroppingConnection(wire.ClassBulk)
-	require.ErrorContains(t, receiveValue(t, f.startCallInClass(wire.ClassBulk)), "nothing received", "the bug no longer shows")
-	t.Skip("known bug: a transfer waits for 15 s on a bulk connection that drops packets, although a new connection would work")
+	require.ErrorIs(t, receiveValue(t, f.startCallInClass(wire.ClassBulk)), wire.ErrConnectionReplaced)
+	require.NoError(t, receiveValue(t, f.startCallInClass(wire.ClassBulk)), "the peer must not count as down")
+}
+
+func TestServerAnnouncesEachPauseOfItsInput(t *testing.T) {
+	handler, responders := newDeferringHandler()
+	s := startFixture(t, handler).dialStream()
+	const requestSize, requestCount = maxActiveRequestBytes / 8, 8
+	// This request frees too little to end the pause.
+	writeFrame(t, s, header{frameType: frameRequest, code: 1, callID: 1}, nil)
+	for index := range uint64(requestCount) {
+		writeFrame(t, s, header{frameType: frameRequest, code: 1, callID: index + 2}, &testMessage{data: make([]byte, requestSize)})
+	}
+	waitUntil(t, func() bool { return len(responders) > requestCount })
+	receiveValue(t, responders).Reply(nil)
+	reply, _, err := readFrameAfterNotices(s)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, reply.callID)
+	notice, _, err := s.readFrame()
+	require.NoError(t, err)
+	require.Equal(t, header{frameType: frameReply}, header{frameType: notice.frameType, callID: notice.callID})
+
+	time.Sleep(settleDelay)
+	receiveValue(t, responders).Reply(nil)
+	for noticeCount := 0; notice.callID == 0; noticeCount++ {
+		require.LessOrEqual(t, noticeCount, int(maxBusyTime/noticeInterval), "the write of a notice must not prompt another")
+		notice, _, err = s.readFrame()
+		require.NoError(t, err)
+	}
 }
