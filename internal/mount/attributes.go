@@ -114,6 +114,7 @@ func (n *node) getMetadata() posixattr.Metadata {
 // fillAttributes needs the mutex. A link count of 1 tells find that a directory's subdirectories are not counted.
 func (f *fileSystem) fillAttributes(n *node, out *fuse.Attr) {
 	metadata, size := n.getMetadata(), n.getSize()
+	n.shownSize = size
 	*out = fuse.Attr{
 		Ino: n.getInode(), Size: uint64(size), Blocks: uint64(size+sectorSize-1) / sectorSize, Blksize: preferredIOSize,
 		Mode: getUnixType(n.fileType) | uint32(metadata.Mode.Perm()), Nlink: 1, Owner: f.owner,
@@ -132,6 +133,9 @@ func (f *fileSystem) refreshIfExpired(ctx context.Context, n *node) error {
 		return nil
 	}
 	err := f.refreshNode(ctx, n, false)
+	if f.runLocked(func() { isUnnamed = !n.isAttached() && n.isSubdirectory() && !n.isUnlinked }); isUnnamed && err == nil {
+		return f.refuseCachedName(n)
+	}
 	if f.runLocked(func() { isUnnamed = !n.isAttached() && n.isUnusedFile() }); isUnnamed && err == nil {
 		var isCurrent bool
 		if isCurrent, err = f.refreshUnnamedFile(ctx, n); err == nil && !isCurrent {
@@ -292,7 +296,11 @@ func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, 
 		if totalBytes == 0 {
 			totalBytes = state.GetUsedBytes() + unlimitedBytes
 		}
-		freeBlocks := uint64(max(totalBytes-state.GetUsedBytes(), 0)) / statfsBlockSize
+		freeBytes := totalBytes - state.GetUsedBytes()
+		if quotaBytes, usedBytes := getTotalQuota(state); quotaBytes != 0 {
+			totalBytes, freeBytes = min(totalBytes, quotaBytes), min(freeBytes, quotaBytes-usedBytes)
+		}
+		freeBlocks := uint64(max(freeBytes, 0)) / statfsBlockSize
 		*out = fuse.StatfsOut{
 			Bsize: statfsBlockSize, Frsize: statfsBlockSize, NameLen: maxNameLength,
 			Blocks: uint64(totalBytes) / statfsBlockSize, Bfree: freeBlocks, Bavail: freeBlocks,

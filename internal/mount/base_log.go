@@ -22,7 +22,7 @@ import (
 
 const (
 	// baseDirectoryName includes the version of the records, so that another release ignores them.
-	baseDirectoryName = "bases-1"
+	baseDirectoryName = "bases-2"
 	// logRetryInterval is the time between the attempts to rewrite a log after a failure.
 	logRetryInterval = 10 * time.Second
 )
@@ -223,6 +223,7 @@ func codeBase(b *base, c *codec.Codec) {
 			origin.startedAt = time.Unix(0, startedAt)
 		}
 		codec.Uint(c, &origin.minVersion)
+		c.Bool(&origin.isMoved)
 	})
 	codec.Uint(c, &b.extendedVersion)
 	codec.Int(c, &b.scope)
@@ -230,9 +231,11 @@ func codeBase(b *base, c *codec.Codec) {
 	failure := uint32(b.failure)
 	codec.Uint(c, &failure)
 	b.failure = syscall.Errno(failure)
+	c.Bool(&b.isFailureInherited)
 	c.Bool(&b.isHint)
 	c.Bool(&b.hasRead)
 	c.Bool(&b.isSaver)
+	c.Bool(&b.isRedirected)
 	if depth := b.holder.sessionDepth; depth < 1 || depth > len(b.holder.lineage) || b.scope < sessionScope || int(b.scope) > depth {
 		c.Fail("base has scope %d, session depth %d and %d relatives", b.scope, depth, len(b.holder.lineage))
 	}

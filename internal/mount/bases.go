@@ -27,11 +27,15 @@ type base struct {
 	removal removal
 	// failure, unless 0, means that holder has changed the file, and that no save has stored that change under its name.
 	failure syscall.Errno
+	// isFailureInherited means that later saves have changed only a part of the file since failure. It refuses only one rename.
+	isFailureInherited bool
 	// isHint means that holder has only created, moved or begun to change the file. stamp is then no base.
 	isHint  bool
 	hasRead bool
 	// isSaver means that holder itself has put stamp at the path.
 	isSaver bool
+	// isRedirected means that holder has made that save as a shell does for a command's output. A shell reads through its children.
+	isRedirected bool
 }
 
 const emptyScope, sessionScope = 0, -1
@@ -159,6 +163,9 @@ func (t *baseTable) recordRead(path string, p process, seen *entry) {
 			if b.removal != notRemoved && b.isInheritedBy(reader) {
 				b.scope = emptyScope
 			}
+			if b.isRedirected && !b.hasRead && b.stamp != seen.stamp && reader.descendsFrom(b.holder.process) {
+				b.isHint = true
+			}
 			// The session now knows that the path has another's file.
 			if b.failure == syscall.ESTALE && b.holder.sharesSession(reader) {
 				b.failure = 0
@@ -195,7 +202,7 @@ func (t *baseTable) recordChange(path string, p process, stored stamp, opened *c
 			own.stamp, own.isSaver, own.extendedVersion = stored, false, 0
 		}
 		if isPending && own.stamp == stored {
-			own.failure = syscall.EIO
+			own.failure, own.isFailureInherited = syscall.EIO, false
 		}
 		return bases
 	})
@@ -206,7 +213,40 @@ func (t *baseTable) recordFailure(path string, p process, stored stamp, failure 
 	saver := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		if own := findBaseOf(bases, saver); own != nil && (own.stamp == stored || failure == syscall.ESTALE) {
-			own.failure = failure
+			own.failure, own.isFailureInherited = failure, false
+		}
+		return bases
+	})
+}
+
+// isTemporary reports whether the failure of b concerns a file that was written without a read.
+func (b *base) isTemporary() bool { return b.origin != nil || b.isFailureInherited }
+
+// findLostChange returns the error, or 0, with which a change by userID to stored has failed. stored is zero for an absent path.
+func (t *baseTable) findLostChange(path string, userID uint32, stored stamp) syscall.Errno {
+	for _, b := range t.getBases(path) {
+		isSameFile := b.stamp == stored || stored == stamp{} && b.stamp.contentVersion == 0
+		if b.failure != 0 && b.failure != syscall.ESTALE && b.holder.userID == userID && b.isTemporary() && isSameFile {
+			return b.failure
+		}
+	}
+	return 0
+}
+
+// recordInheritedFailure follows a save by p that lacks a change which was lost with failure, unless that is 0.
+func (t *baseTable) recordInheritedFailure(path string, p process, failure syscall.Errno) {
+	if failure != 0 {
+		t.updateOwnBase(path, p, func(own *base) { own.failure, own.isFailureInherited = failure, true })
+	}
+}
+
+// clearInheritedFailures follows a refused rename of path. A log that has once lost a line must not keep its name for good.
+func (t *baseTable) clearInheritedFailures(path string) {
+	t.updateBases(path, func(bases []base) []base {
+		for i := range bases {
+			if bases[i].isFailureInherited {
+				bases[i].failure, bases[i].isFailureInherited = 0, false
+			}
 		}
 		return bases
 	})
@@ -218,7 +258,7 @@ func (t *baseTable) findFailure(path string, userID uint32, stored *entry) sysca
 	for _, b := range t.getBases(path) {
 		// After a conflict, the path has another's file.
 		isSameFile := b.stamp == stored.stamp || b.failure == syscall.ESTALE
-		if b.failure != 0 && b.holder.userID == userID && isSameFile && (b.origin != nil || stored.size == 0) {
+		if b.failure != 0 && b.holder.userID == userID && isSameFile && (b.isTemporary() || stored.size == 0) {
 			return b.failure
 		}
 	}
@@ -228,6 +268,30 @@ func (t *baseTable) findFailure(path string, userID uint32, stored *entry) sysca
 // recordSave follows the replacement of replaced, which is zero or unpublished if path was absent.
 func (t *baseTable) recordSave(path string, p process, replaced stamp, saved *entry) {
 	t.recordReplacement(path, p, replaced, saved, func(own *base) { own.isHint = false })
+}
+
+// recordRedirection follows recordSave for output that p has redirected.
+func (t *baseTable) recordRedirection(path string, p process) {
+	t.updateOwnBase(path, p, func(own *base) { own.isRedirected = true })
+}
+
+// updateOwnBase does nothing if p has neither a base nor a hint for path.
+func (t *baseTable) updateOwnBase(path string, p process, update func(own *base)) {
+	holder := t.getHolder(p)
+	t.updateBases(path, func(bases []base) []base {
+		if own := findBaseOf(bases, holder); own != nil {
+			update(own)
+		}
+		return bases
+	})
+}
+
+// forgetRead undoes recordRead of seen, unless p has another base by now.
+func (t *baseTable) forgetRead(path string, p process, seen stamp) {
+	holder := t.getHolder(p)
+	t.updateBases(path, func(bases []base) []base {
+		return slices.DeleteFunc(bases, func(b base) bool { return b.holder == holder && b.stamp == seen && !b.isSaver })
+	})
 }
 
 // recordCreation follows the creation of an empty file, which gives its creator no base.
@@ -255,6 +319,7 @@ func (t *baseTable) recordReplacement(path string, p process, replaced stamp, sa
 				b.scope = emptyScope
 			}
 		}
+		own.isRedirected = false
 		finish(own)
 		return bases
 	})
@@ -298,10 +363,15 @@ func findExtendedVersion(bases []base, userID uint32, stored *entry) uint64 {
 
 // recordRename follows the rename of moved from sourcePath. The renamer has seen it at targetPath only if it had at sourcePath.
 func (t *baseTable) recordRename(sourcePath, targetPath string, p process, replaced stamp, moved *entry) {
-	isTemporary := t.findOrigin(sourcePath, p, moved.stamp) != nil
+	origin := t.findOrigin(sourcePath, p, moved.stamp)
+	isTemporary := origin != nil && !origin.isMoved
+	// The target may be another temporary name, as with rsync --delay-updates.
+	if origin != nil {
+		origin = &creation{startedAt: origin.startedAt, minVersion: origin.minVersion, isMoved: true}
+	}
 	isSeen := isTemporary || t.findOwnBase(sourcePath, p) == moved.stamp
 	t.recordRemoval(sourcePath, p, moved.stamp)
-	t.recordReplacement(targetPath, p, replaced, moved, func(own *base) { own.isHint, own.origin = own.isHint && !isSeen, nil })
+	t.recordReplacement(targetPath, p, replaced, moved, func(own *base) { own.isHint, own.origin = own.isHint && !isSeen, origin })
 	if renamer := t.getHolder(p); !isTemporary {
 		renamer.movedSource, renamer.movedTarget = sourcePath, targetPath
 	}
@@ -323,6 +393,17 @@ func (t *baseTable) recordConflict(path string, p process) {
 		// A hint that is inherited says that the session needs no evicted base of path.
 		if own := findBaseOf(bases, refused); isEvicted && (own == nil || own.isHint) {
 			takeBaseOf(&bases, refused).scope = sessionScope
+		}
+		return bases
+	})
+}
+
+// recordRefusedTarget follows a refused rename by p onto path. Libraries then copy the file instead, which must conflict too.
+func (t *baseTable) recordRefusedTarget(path string, p process) {
+	refused := t.getHolder(p)
+	t.updateBases(path, func(bases []base) []base {
+		if own := findBaseOf(bases, refused); own == nil || own.isHint {
+			*takeBaseOf(&bases, refused) = base{holder: refused, stamp: unknownBase}
 		}
 		return bases
 	})
@@ -374,7 +455,8 @@ func markRemoved(bases []base, remover process, removed stamp) []base {
 
 // renamePrefix follows the rename of a directory. A program may follow its files, or keep their old paths, so it has bases at both.
 // As for one file, the rename counts for the other processes of its user: as a removal at source, and as a save at target.
-func (t *baseTable) renamePrefix(source, target string, p process) {
+// It reports whether bases at source need recordMovedVersion.
+func (t *baseTable) renamePrefix(source, target string, p process) (hasUnknownVersions bool) {
 	renamer := t.getHolder(p)
 	// No version is known for a file that the user has not saved. Only a reader can still get a base for it.
 	t.updateDirectories(target, func(key pathKey, bases []base) []base {
@@ -400,24 +482,23 @@ func (t *baseTable) renamePrefix(source, target string, p process) {
 			return existing
 		})
 		for i := range bases {
-			// The mount does not know the versions of the moved files. recordMovedRead corrects this before one can be copied back.
 			if b := &bases[i]; b.holder.userID == p.userID && b.removal == notRemoved {
-				b.removal = removedSameVersion
+				b.removal = removedLaterVersion
 			}
 		}
-		return slices.DeleteFunc(bases, func(b base) bool { return !b.hasRead && (b.isHint || !b.holder.mayBeRunning()) })
+		bases = slices.DeleteFunc(bases, func(b base) bool { return !b.hasRead && (b.isHint || !b.holder.mayBeRunning()) })
+		hasUnknownVersions = hasUnknownVersions || slices.ContainsFunc(bases, func(b base) bool { return b.holder.userID == p.userID })
+		return bases
 	})
+	return hasUnknownVersions
 }
 
-// recordMovedRead precedes recordRead of a path that a directory's rename has taken from earlierPath.
-// A process that had not seen that version must stay outdated if it is copied back.
-func (t *baseTable) recordMovedRead(earlierPath, path string, seen stamp) {
-	moved := t.getBases(path)
-	t.updateBases(earlierPath, func(bases []base) []base {
+// recordMovedVersion follows renamePrefix, for a file that had moved at sourcePath. It is as if userID had removed that version.
+func (t *baseTable) recordMovedVersion(sourcePath string, userID uint32, moved stamp) {
+	t.updateBases(sourcePath, func(bases []base) []base {
 		for i := range bases {
-			b, copied := &bases[i], findBaseOf(moved, bases[i].holder)
-			if copied != nil && copied.stamp == b.stamp && b.stamp != seen && b.removal == removedSameVersion {
-				b.removal = removedLaterVersion
+			if b := &bases[i]; b.holder.userID == userID && b.stamp == moved && b.removal == removedLaterVersion {
+				b.removal = removedSameVersion
 			}
 		}
 		return bases

@@ -88,7 +88,7 @@ func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
 	table.loadLog(config, cluster.AllocationID{})
 	defer table.closeLog()
 	table.recordRead("loaded", editor, makeStoredEntry(2))
-	table.recordChange("temporary", editor, stamp{1, 3}, &creation{time.Unix(5, 0), 6}, true)
+	table.recordChange("temporary", editor, stamp{1, 3}, &creation{time.Unix(5, 0), 6, true}, true)
 	table.recordRead("last", editor, makeStoredEntry(4))
 	records, err := os.ReadFile(table.log.path)
 	require.NoError(t, err)

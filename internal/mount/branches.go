@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"slices"
 )
@@ -40,13 +41,16 @@ func (f *fileSystem) getUserNode(nodeID uint64, userID uint32) *node {
 	if n == nil {
 		return nil
 	}
+	isOwnWriter := func(h *fileHandle) bool { return h.isWritable && h.opener.userID == userID }
 	for _, branch := range slices.Backward(n.branches) {
-		if slices.ContainsFunc(branch.handles, func(h *fileHandle) bool { return h.opener.userID == userID }) {
+		if slices.ContainsFunc(branch.handles, isOwnWriter) && !slices.ContainsFunc(n.handles, isOwnWriter) {
 			return branch
 		}
 	}
 	return n
 }
+
+func (n *node) getKernelNode() *node { return cmp.Or(n.trunk, n) }
 
 // hasChangesIn reports whether e may contain bytes that h has written. The caller holds the mutex.
 func (h *fileHandle) hasChangesIn(e *edit) bool { return h.changedEdit == e && !h.hasPendingTruncation }
@@ -86,6 +90,19 @@ func (f *fileSystem) separateUsers(h *fileHandle) (isSeparated bool) {
 	return true
 }
 
+// hasOtherAppender reports whether a process other than opener has n open with O_APPEND. The caller holds the mutex.
+func (n *node) hasOtherAppender(opener process) bool {
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isAppend && h.opener != opener })
+}
+
+// wouldDivertAppends reports whether an overwrite through h is certain to conflict, and can spare another process's appends that.
+// They would share its edit, and follow the node into the conflict copy. The caller holds both locks.
+func (h *fileHandle) wouldDivertAppends() bool {
+	n := h.node
+	return n.trunk == nil && h.hasDirectWrites && n.hasOtherAppender(h.opener) && (n.edit == nil || n.edit.isAppend && h.changedEdit != n.edit) &&
+		h.base != n.entry.stamp && n.volume.bases.findOwnBase(n.getPath(), h.opener) != n.entry.stamp
+}
+
 // addBranch moves handles from trunk to a new node with the same stored version. The caller holds both locks of trunk.
 func (f *fileSystem) addBranch(trunk *node, handles []*fileHandle) *node {
 	branch := f.addNode(trunk.volume, nil, "", trunk.entry)
@@ -94,6 +111,7 @@ func (f *fileSystem) addBranch(trunk *node, handles []*fileHandle) *node {
 	for _, h := range handles {
 		h.node = branch
 	}
+	trunk.parent.updateDetachedEdits(branch)
 	trunk.handles = slices.DeleteFunc(trunk.handles, func(h *fileHandle) bool { return h.node == branch })
 	return branch
 }

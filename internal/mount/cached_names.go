@@ -14,7 +14,7 @@ import (
 // withoutPages is the offset of an invalidation of only the attributes. That waits for no request.
 const withoutPages = -1
 
-// cachedName is a file whose name the kernel was permitted to cache at a time.
+// cachedName is a file or a directory whose name the kernel was permitted to cache at a time.
 type cachedName struct {
 	node *node
 	at   time.Time
@@ -23,7 +23,7 @@ type cachedName struct {
 // getRemainingTimeout returns how much longer the entry of n may be used without a quorum read. The caller holds the mutex.
 func (n *node) getRemainingTimeout() time.Duration {
 	// The kernel has one size for a trunk and its branches.
-	if n.trunk != nil || len(n.branches) > 0 || n.fileType.IsRegular() && n.entry.readAt.Before(n.volume.lockedAt) {
+	if n.trunk != nil || len(n.branches) > 0 || (n.fileType.IsRegular() || n.isSubdirectory()) && n.entry.readAt.Before(n.volume.lockedAt) {
 		return 0
 	}
 	return n.entry.getRemainingTimeout()
@@ -31,7 +31,7 @@ func (n *node) getRemainingTimeout() time.Duration {
 
 // recordCachedName needs the mutex.
 func (n *node) recordCachedName() {
-	if n.cachedAt = time.Now(); n.fileType.IsRegular() {
+	if n.cachedAt = time.Now(); n.fileType.IsRegular() || n.isSubdirectory() {
 		n.volume.removeCachedNames(n.cachedAt.Add(-2 * cacheTimeout)) // The kernel's timeout begins when it has processed the reply.
 		n.volume.cachedNames = append(n.volume.cachedNames, cachedName{n, n.cachedAt})
 	}
@@ -88,7 +88,7 @@ func (f *fileSystem) expireLostName(n *node) {
 	}
 }
 
-// refuseCachedName follows a read that did not find the unused file n under its name. If the kernel may have reached n by that name,
+// refuseCachedName follows a read that did not find the unused file or the directory n under its name. If the kernel may have reached n by that name,
 // it makes the kernel look it up again. It does so once, because a descriptor with O_PATH reaches n too.
 func (f *fileSystem) refuseCachedName(n *node) error {
 	f.mutex.Lock()

@@ -36,6 +36,9 @@ const (
 // commitEdit stores the edit of n under its name, or else as a conflict copy.
 func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	e := n.edit
+	if err := f.adoptUncertainSave(ctx, n); err != nil {
+		return err
+	}
 	if !e.isOutdated || e.size == 0 && n.entry.size == 0 {
 		commit := f.commitIfUnchanged
 		if e.isAppend && e.size > 0 {
@@ -130,6 +133,9 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 	} else {
 		err = f.commitOperation(ctx, n.volume, sharedWeight, build, apply)
 	}
+	if errors.Is(err, engine.ErrOutcomeUnknown) {
+		f.runLocked(n.recordUncertainSave)
+	}
 	if err != nil {
 		return err
 	}
@@ -173,13 +179,18 @@ func (f *fileSystem) applySave(n *node, result *history.Result, prepared *conten
 	n.entry.applyContentResult(result)
 	n.entry.content = prepared.MakeVersion(n.volume.makeEntrySource(n.getPath(), &n.entry))
 	n.volume.quota.usedBytes += e.size - previous.size
+	n.volume.quota.totalBytes += e.draft.GetWrittenSize()
 	n.entry.size, n.entry.attributes, n.edit = e.size, engine.DecodeAttributes(prepared.Body.Attributes), nil
 	if e.isAppend {
 		n.entry.appendBase = previous.appendBase
 		n.volume.bases.recordAppend(n.getPath(), e.saver, &previous, n.entry.stamp)
 	} else {
 		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, &n.entry)
+		if e.isRedirected {
+			n.volume.bases.recordRedirection(n.getPath(), e.saver)
+		}
 	}
+	n.volume.bases.recordInheritedFailure(n.getPath(), e.saver, e.inheritedFailure)
 	f.advanceHandles(n, e, previous.stamp)
 	if e.appendTimer != nil {
 		e.appendTimer.Stop()

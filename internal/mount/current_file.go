@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -125,4 +126,26 @@ func (f *fileSystem) bypassOutdatedCache(h *fileHandle, out *fuse.OpenOut) {
 		h.hasDirectReads = true
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
+}
+
+// updateDetachedEdits adds to the list of the directory n, and removes the files that cannot get an edit. The caller holds the mutex.
+func (n *node) updateDetachedEdits(added ...*node) {
+	n.detachedEdits = slices.DeleteFunc(append(n.detachedEdits, added...), func(detached *node) bool {
+		return !slices.ContainsFunc(detached.handles, func(h *fileHandle) bool { return h.isWritable })
+	})
+}
+
+// findOwnEdit returns the node, or nil, in which p has unsaved content for a name of the directory n that another file has by now.
+// A program that opens its output again, as ffmpeg does, must not read another's save into its own. The caller holds the mutex.
+func (n *node) findOwnEdit(name string, p process) *node {
+	for _, child := range slices.Backward(n.detachedEdits) {
+		e := child.edit
+		if e == nil || child.name != name || child.parent != n || child.isUnlinked || e.isAppend || e.hasFailed || e.isFenced || e.size == 0 {
+			continue
+		}
+		if p.id != 0 && (e.saver == p || e.saver.userID == p.userID && e.writers[p.id]) {
+			return child
+		}
+	}
+	return nil
 }

@@ -147,8 +147,7 @@ func (f *fileSystem) followMarker(ctx context.Context, n *node, found *entry) er
 	})
 	later := *found
 	for count := 0; path != "" && count < maxMarkerVersions && later.isStored() && later.fileVersion > known.version; count++ {
-		pinned := f.newVolume(n.volume.Handle.AtVersion(later.fileVersion-1), n.volume.Allocation, n.volume.inodeMask)
-		earlier, err := f.readPath(ctx, pinned, path, false)
+		earlier, err := f.readPathAt(ctx, n.volume, path, later.fileVersion-1)
 		if errors.Is(err, engine.ErrVersionPruned) || errors.Is(err, engine.ErrPermission) {
 			return nil
 		}
@@ -188,6 +187,9 @@ func (f *fileSystem) Access(interrupted <-chan struct{}, in *fuse.AccessIn) fuse
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		if n.fileType.IsDir() {
 			return f.enterDirectory(ctx, n)
+		}
+		if err := f.refreshIfExpired(ctx, n); err != nil {
+			return err
 		}
 		f.runLocked(func() { err = n.checkAccess(in.Uid, in.Mask) })
 		return err

@@ -3,8 +3,12 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"strings"
+
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // maxDirectoryRenames bounds volume.directoryRenames.
@@ -32,12 +36,23 @@ func (v *volume) findEarlierPath(path string, version uint64) string {
 	return path
 }
 
-// findPreviousPath undoes only the last rename that has moved path. The caller holds the mutex.
-func (v *volume) findPreviousPath(path string) (previous string, isMoved bool) {
-	for _, renamed := range slices.Backward(v.directoryRenames) {
-		if remainder, isMoved := strings.CutPrefix(path, renamed.target); isMoved {
-			return renamed.source + remainder, true
+// readMovedVersions follows baseTable.renamePrefix, which cannot know whether a base was current. After a failure, none counts as such.
+func (f *fileSystem) readMovedVersions(ctx context.Context, v *volume, renamed directoryRename, userID uint32) {
+	query := history.Query{Kind: history.QueryList, Path: renamed.target, WithoutAttributes: true}
+	for isTruncated := true; isTruncated; {
+		result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
+		if err != nil {
+			return
 		}
+		f.runLocked(func() {
+			for i := range result.Answer.Entries {
+				moved := &result.Answer.Entries[i]
+				if sourcePath := renamed.source + moved.Path[len(renamed.target):]; len(v.bases.getBases(sourcePath)) > 0 {
+					v.bases.recordMovedVersion(sourcePath, userID, stamp{moved.File.ID, moved.File.ContentVersion})
+				}
+				query.StartAfter = moved.Path
+			}
+		})
+		isTruncated = result.Answer.Truncated
 	}
-	return "", false
 }

@@ -50,13 +50,20 @@ type edit struct {
 	editLocks
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated bool
+	// isRedirected means that the handle of the last change is used as a shell's redirection is. Only the mutex guards it.
+	isRedirected bool
+	// inheritedFailure, unless 0, is that of an earlier edit, whose change this one does not make up for. Only the mutex guards it.
+	inheritedFailure syscall.Errno
+	// uncertainSave is nil unless a save of the edit has had an unknown outcome. Only the mutex guards it.
+	uncertainSave *uncertainSave
 	// hasCachedPages means that the kernel has read the edit into its pages. Only the mutex guards it.
 	hasCachedPages bool
 	// isFenced means that a writer has lost a lock, so the edit is never saved. Only the mutex guards it.
 	isFenced bool
 	// writeFailure is the error of a write that the cluster or the cache disk refused. The edit is then incomplete, and is never saved.
 	writeFailure error
-	// hasFailed means that a save has failed since the last change. unsavedPath is the file in which a failed save left the content.
+	// hasFailed means that a save has failed since the last change. Its changes need the mutex too.
+	// unsavedPath is the file in which a failed save left the content.
 	hasFailed   bool
 	unsavedPath string
 }
@@ -92,6 +99,7 @@ func (f *fileSystem) beginEdit(n *node, saver process) {
 		draft: content.NewDraft(n.entry.content, n.volume, &f.spool), shared: sharedContent{version: n.entry.content},
 		size: n.entry.size, modTime: time.Now(), attributes: attributeChanges{},
 		saver: saver, writers: map[int]bool{}, appendState: appendState{isAppend: n.entry.isStored()},
+		inheritedFailure: n.volume.bases.findLostChange(n.getPath(), saver.userID, n.entry.stamp),
 	}
 }
 
@@ -108,6 +116,8 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 	case h.hasLostAppends:
 		h.hasLostAppends = false
 		return syscall.EIO
+	case isOverwrite && h.wouldDivertAppends():
+		f.addBranch(n, []*fileHandle{h}).tryAcquireLock()
 	case previous == nil:
 	case change.beginsSave && !previous.isAppend && n.hasOtherWriter(h.opener.userID):
 		// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
@@ -131,7 +141,7 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 		// A change that is based on another user's unsaved bytes does not fit the stored version.
 		n.edit.isOutdated = previous != nil && h.readEdit == previous
 		// An invalidation makes the kernel ignore a concurrent reply with the size, so it must be rare.
-		if previous == nil && isTruncated || previous != nil && previous.hasCachedPages {
+		if previous == nil && isTruncated || previous != nil && n.trunk == nil && previous.hasCachedPages {
 			go f.invalidatePages(n)
 		}
 	}
@@ -179,9 +189,13 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	if h.changedEdit != e && !n.isUnlinked {
 		n.volume.bases.recordChange(n.getPath(), h.opener, n.entry.stamp, h.opened, !change.isAppend)
 	}
-	h.changedEdit = e
+	n.recordPageUse(h, h.hasDirectWrites)
+	h.changedEdit, e.isRedirected = e, change.writer != nil && h.openerCloseCount > 0
 	if !change.isAppend {
 		e.isAppend, e.isOutdated = false, e.isOutdated || !h.hasSeenVersion(isCoordinated)
+		if e.inheritedFailure != 0 && !e.draft.HasUnwrittenRange() {
+			e.inheritedFailure = 0
+		}
 		if change.writer != nil {
 			e.owner, n.writerLockedIDs = h, h.listLockedFileIDs()
 		}

@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// maxFlockedIDs bounds volume.flockedIDs.
+const maxFlockedIDs = 10_000
+
 // handleBase says which version of its node a handle may replace. fileSystem.mutex guards it.
 type handleBase struct {
 	// base is the version that a write through the handle may replace.
@@ -17,6 +20,8 @@ type handleBase struct {
 	// isUnread means that the opener has an earlier base than that of the handle, and has read nothing since the open or the last lock.
 	// The kernel then has no pages of the file, so the first read reaches the mount.
 	isUnread bool
+	// hasUnusedBase means that the opener has its base from this open alone, and cannot have read or changed the file since.
+	hasUnusedBase bool
 	// isSuperseded means that another user of the mount has saved the file since base.
 	isSuperseded bool
 	// changedEdit is the last edit that the handle has changed.
@@ -59,11 +64,7 @@ func (h *fileHandle) recordReadAccess() {
 func (h *fileHandle) recordRead() {
 	n := h.node
 	h.base, h.isUnread, h.isSuperseded, h.hasPendingTruncation = n.entry.stamp, false, false, false
-	path := n.getPath()
-	if previous, isMoved := n.volume.findPreviousPath(path); isMoved {
-		n.volume.bases.recordMovedRead(previous, path, n.entry.stamp)
-	}
-	n.volume.bases.recordRead(path, h.opener, &n.entry)
+	n.volume.bases.recordRead(n.getPath(), h.opener, &n.entry)
 }
 
 // recordPageRead follows a read request through reader. Its pages serve all handles of the node, and the mount does not learn which.
@@ -73,6 +74,7 @@ func (n *node) recordPageRead(reader *fileHandle) {
 	if n.isEditedByOtherUser(reader.opener.userID) {
 		reader.readEdit = n.edit
 	}
+	n.recordPageUse(reader, reader.hasDirectReads)
 	if n.edit != nil && !reader.hasDirectReads {
 		n.edit.hasCachedPages = true
 	}
@@ -83,6 +85,43 @@ func (n *node) recordPageRead(reader *fileHandle) {
 		if h.isUnread && (h.opener == reader.opener || !h.isWritable || h.hasReadLock()) {
 			h.recordRead()
 		}
+	}
+}
+
+// recordPageUse follows a read or a change through user. Unless that isDirect, each cached handle can then read without a request.
+// The caller holds the mutex.
+func (n *node) recordPageUse(user *fileHandle, isDirect bool) {
+	n.hasPages = n.hasPages || !isDirect
+	for _, h := range n.handles {
+		if h.opener == user.opener || !isDirect && !h.hasDirectReads {
+			h.hasUnusedBase = false
+		}
+	}
+}
+
+// withdrawUnusedBase precedes a lock request through h. An open that only serves to wait for a lock is no read, or the save of the
+// previous holder would outdate it. It reports whether the caller must call restoreUnusedBase. The caller holds the mutex.
+func (h *fileHandle) withdrawUnusedBase(isFlock bool) bool {
+	n := h.node
+	// The mount sees each read of a file that it opens with direct I/O. That would slow down a database, which uses fcntl.
+	if flockedIDs := n.volume.flockedIDs; isFlock {
+		if len(flockedIDs) >= maxFlockedIDs {
+			clear(flockedIDs)
+		}
+		flockedIDs[n.entry.fileID] = true
+	}
+	if !h.hasUnusedBase || h.isUnread || !n.entry.isStored() {
+		return false
+	}
+	n.volume.bases.forgetRead(n.getPath(), h.opener, h.base)
+	h.isUnread = true
+	return true
+}
+
+// restoreUnusedBase follows a failed lock request. The caller holds the mutex.
+func (h *fileHandle) restoreUnusedBase() {
+	if h.isUnread {
+		h.recordReadAccess()
 	}
 }
 
@@ -161,4 +200,15 @@ func (h *fileHandle) hasReadLock() bool {
 func (h *fileHandle) isCoordinated() bool {
 	lockedIDs := h.node.writerLockedIDs
 	return len(lockedIDs) > 0 && slices.ContainsFunc(h.listLockedFileIDs(), func(id uint64) bool { return slices.Contains(lockedIDs, id) })
+}
+
+// countClose precedes the save at a close of h. The caller holds the mutex.
+func (h *fileHandle) countClose(closer process) {
+	if closer != h.opener {
+		return
+	}
+	// A redirection may also leave the file empty.
+	if h.openerCloseCount++; h.openerCloseCount > 1 && h.node.edit != nil && h.node.edit.saver == closer {
+		h.node.edit.isRedirected = true
+	}
 }

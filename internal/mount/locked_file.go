@@ -244,6 +244,10 @@ func (n *node) adoptLockedVersion(current *entry, h *fileHandle) {
 	default:
 		return
 	}
+	// The first read through a handle that only holds the lock, as that of flock(1) does, reaches the mount.
+	if h.hasUnusedBase && h.isUnread && !h.isWritable && n.entry.size > 0 {
+		return
+	}
 	if h.isReadable {
 		h.recordReadAccess()
 		n.hasOutdatedPages = n.hasOutdatedPages || h.isUnread

@@ -172,7 +172,12 @@ func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait
 		if err := f.publishName(ctx, n); err != nil {
 			return err
 		}
+		h, isWithdrawn := f.getHandle(in.Fh), false
+		f.runLocked(func() { isWithdrawn = h.withdrawUnusedBase(!isByteRange) })
 		err := f.acquireRange(ctx, n, in, maxWait)
+		if err != nil && isWithdrawn {
+			f.runLocked(h.restoreUnusedBase)
+		}
 		if errors.Is(err, engine.ErrPermission) || errors.Is(err, engine.ErrInvalid) {
 			return fmt.Errorf("%w: %w", errNoLock, err)
 		}

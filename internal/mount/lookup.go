@@ -36,7 +36,24 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return nil
 		}
 		defer recordDuration(&f.metrics.lookupLatency, time.Now())
-		child, err := f.resolveName(ctx, parent, name, func(child *node) { f.fillEntry(child, out, child.fileType.IsDir()) })
+		var sender process
+		var mayHaveEdit bool
+		if f.runLocked(func() {
+			mayHaveEdit = len(parent.detachedEdits) > 0 || parent.children[name] != nil && parent.children[name].edit != nil
+		}); mayHaveEdit {
+			sender = f.threads.findProcess(header)
+		}
+		child, err := f.resolveName(ctx, parent, name, func(child *node) {
+			if own := parent.findOwnEdit(name, sender); own != nil && child.fileType.IsRegular() {
+				// The kernel does not learn of child, so it would never forget it.
+				if child.lookupCount == 0 {
+					child.detachFromParent()
+					delete(f.nodes, child.id)
+				}
+				child = own.getKernelNode()
+			}
+			f.fillEntry(child, out, child.fileType.IsDir())
+		})
 		if err == nil && child == nil {
 			return f.lookUpSnapshotDirectory(parent, name, out)
 		}
@@ -86,7 +103,7 @@ func (f *fileSystem) lookUpLocally(parent *node, name string, out *fuse.EntryOut
 func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 	n.lookupCount++
 	out.NodeId = n.id
-	if n.fileType.IsDir() && !n.isVolumeRoot() && n.volume != nil && n.substituteID == 0 {
+	if n.isSubdirectory() && n.substituteID == 0 {
 		n.volume.inodeOwnerIDs[n.entry.fileID] = n.id
 	}
 	f.fillAttributes(n, &out.Attr)
@@ -173,6 +190,11 @@ func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withD
 	return found, nil
 }
 
+// readPathAt is readPath at an earlier version of the allocation.
+func (f *fileSystem) readPathAt(ctx context.Context, v *volume, path string, version uint64) (entry, error) {
+	return f.readPath(ctx, f.newVolume(v.Handle.AtVersion(version), v.Allocation, v.inodeMask), path, false)
+}
+
 func (f *fileSystem) convertEntry(listed *history.Entry) entry {
 	if listed.IsPrefix || (strings.HasSuffix(listed.Path, "/") && listed.File.Size > 0) {
 		implicit := f.makeImplicitDirectory(listed.Path)
@@ -193,6 +215,9 @@ func (f *fileSystem) refreshName(
 		found, err := f.readName(ctx, parent, name, withData)
 		if err == nil && child != nil {
 			err = f.followMarker(ctx, child, &found)
+		}
+		if err == nil {
+			err = f.settleUncertainSave(ctx, parent, name, &found)
 		}
 		if err == nil {
 			err = check(&found)

@@ -33,6 +33,8 @@ type node struct {
 	branches []*node
 	// cachedAt is when the kernel was last permitted to use the file's name without a lookup, or zero after a later lookup.
 	cachedAt time.Time
+	// detachedEdits has the files that have lost their name in the directory while they were open, and may get an edit.
+	detachedEdits []*node
 	// removalVersion is the last version in which this mount removed a name from the directory.
 	removalVersion uint64
 	// lookupVersion is the last version at which a name of the directory was read.
@@ -49,6 +51,10 @@ type node struct {
 	hasOutdatedPages bool
 	// hasAdoptedVersion means that the node has ever taken another mount's version, and hasOutdatedSize that no open has followed.
 	hasAdoptedVersion, hasOutdatedSize bool
+	// hasPages means that the kernel may have cached some of the content.
+	hasPages bool
+	// shownSize is the last size in a reply to the kernel.
+	shownSize int64
 	// failure is reported to every handle that has written, from then on.
 	failure error
 	// writerLockedIDs are the files that the last writer had locked.
@@ -62,6 +68,8 @@ type creation struct {
 	startedAt time.Time
 	// minVersion was decided before the open returned.
 	minVersion uint64
+	// isMoved means that a rename has since taken the file from the name that was opened.
+	isMoved bool
 }
 
 func (n *node) acquireLock(ctx context.Context) error {
@@ -86,6 +94,10 @@ func (n *node) releaseLock() { <-n.lock }
 
 func (n *node) isVolumeRoot() bool { return n.parent == nil || n.parent.volume == nil }
 
+func (n *node) isSubdirectory() bool {
+	return n.fileType.IsDir() && n.volume != nil && !n.isVolumeRoot()
+}
+
 func (n *node) isAttached() bool { return n.parent == nil || n.parent.children[n.name] == n }
 
 func (n *node) attachTo(parent *node, name string) {
@@ -95,6 +107,9 @@ func (n *node) attachTo(parent *node, name string) {
 func (n *node) detachFromParent() {
 	if n.isAttached() {
 		delete(n.parent.children, n.name)
+		if len(n.handles) > 0 {
+			n.parent.updateDetachedEdits(n)
+		}
 	}
 }
 

@@ -21,7 +21,9 @@ import (
 type fileHandle struct {
 	opener                 process
 	isReadable, isWritable bool
-	readAhead              content.ReadAhead
+	// isAppend is O_APPEND at the open.
+	isAppend  bool
+	readAhead content.ReadAhead
 	// The lock of the node guards appendCall.
 	appendCall appendCall
 
@@ -36,6 +38,8 @@ type fileHandle struct {
 	isUnrefreshed bool
 	// isClosed means that some descriptor was closed. Another one, or a mapping, may remain.
 	isClosed bool
+	// openerCloseCount counts those of the opener. A shell that redirects output closes one before the first write, and one after the last.
+	openerCloseCount int
 	// hasLostAppends means that bytes which the handle has appended were dropped. Its next write fails, or the file would have a gap.
 	hasLostAppends bool
 	// isFenced means that the opener has lost a lock while the handle was open.
@@ -70,7 +74,6 @@ func (f *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fus
 }
 
 func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags uint32, out *fuse.OpenOut) error {
-	// A new handle begins at the kernel's node, also if its user has a branch.
 	n, mask, opener := f.getNode(header.NodeId), getAccessMask(flags), f.threads.findProcess(header)
 	if mask&fuse.W_OK != 0 {
 		if err := n.volume.checkWriteGrant(ctx); err != nil {
@@ -86,6 +89,18 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 	err := f.useCurrentFile(ctx, n, refused, isRead, func() error {
 		if err := n.checkAccess(header.Uid, mask); err != nil {
 			return err
+		}
+		own := n.parent.findOwnEdit(n.name, opener)
+		if own != nil && own.getKernelNode() != n && !refused.isRepeatedBy(n) {
+			return errOutdatedNode
+		}
+		// copy_file_range and sendfile end at the kernel's size without asking. The lookup of the repetition sets it.
+		if isRead && n.hasOutdatedSize && n.shownSize != n.getSize() && !refused.isRepeatedBy(n) && header.Pid != 0 {
+			return errOutdatedNode
+		}
+		if own != nil && own.trunk == n {
+			h = f.addHandle(own, opener, flags, out)
+			return nil
 		}
 		h = f.addHandle(n, opener, flags, out)
 		f.bypassOutdatedCache(h, out)
@@ -110,11 +125,13 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 
 // addHandle needs the mutex.
 func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.OpenOut) *fileHandle {
-	h := &fileHandle{node: n, opener: opener, handleBase: makeHandleBase(n, opener, &creation{time.Now(), n.entry.version})}
+	h := &fileHandle{node: n, opener: opener, handleBase: makeHandleBase(n, opener, &creation{startedAt: time.Now(), minVersion: n.entry.version})}
 	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
+	h.isAppend = h.isWritable && flags&syscall.O_APPEND != 0
 	f.lastID++
 	out.Fh, f.fileHandles[f.lastID], n.handles = f.lastID, h, append(n.handles, h)
 	if h.isReadable && flags&syscall.O_TRUNC == 0 {
+		h.hasUnusedBase = n.volume.bases.findOwnBase(n.getPath(), opener) == stamp{}
 		h.recordReadAccess()
 	}
 	if !h.isUnread {
@@ -124,11 +141,14 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	// The handle may have to move to a branch.
-	if h.isWritable && n.hasOtherWriter(opener.userID) && f.supportsDirectIO() {
+	mayNeedBranch := n.trunk != nil || h.isWritable && (n.hasOtherWriter(opener.userID) || n.hasOtherAppender(opener))
+	if (mayNeedBranch || n.volume.flockedIDs[n.entry.fileID]) && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	f.bypassCacheForAppends(h, flags, out)
+	if n.hasPages && !h.hasDirectReads {
+		n.recordPageUse(h, true)
+	}
 	return h
 }
 
@@ -138,6 +158,7 @@ func (f *fileSystem) removeHandle(n *node, id uint64) {
 	delete(f.fileHandles, id)
 	maps.DeleteFunc(n.volume.shownIDs, func(_ uint64, shown shownID) bool { return len(shown.node.handles) == 0 })
 	n.releaseSavedContent()
+	n.parent.updateDetachedEdits()
 	f.removeUnusedBranch(n)
 }
 
@@ -163,6 +184,12 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 			return err
 		}
 		created, opener, startedAt := makeNewEntry(fs.FileMode(in.Mode).Perm()), f.threads.findProcess(&in.InHeader), time.Now()
+		var inheritedFailure syscall.Errno
+		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND|syscall.O_TRUNC) == syscall.O_APPEND {
+			f.runLocked(func() {
+				inheritedFailure = parent.volume.bases.findLostChange(parent.getPath()+name, opener.userID, stamp{})
+			})
+		}
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {
 			err := f.commitNewEntry(ctx, parent, name, &created, nil)
 			if errors.Is(err, syscall.EEXIST) && in.Flags&syscall.O_EXCL == 0 {
@@ -180,8 +207,9 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		parent.recordNameChange()
 		n := f.addNode(parent.volume, parent, name, created)
 		parent.recordBackupCreation(name, opener)
-		n.creation = &creation{startedAt, max(created.version, parent.lookupVersion)}
+		n.creation = &creation{startedAt: startedAt, minVersion: max(created.version, parent.lookupVersion)}
 		n.volume.bases.recordChange(n.getPath(), opener, created.stamp, n.creation, false)
+		n.volume.bases.recordInheritedFailure(n.getPath(), opener, inheritedFailure)
 		if in.Flags&syscall.O_EXCL != 0 {
 			n.volume.bases.recordSave(n.getPath(), opener, created.stamp, &created)
 		} else if !created.isStored() {

@@ -15,13 +15,24 @@ import (
 type quotaEstimate struct {
 	// quotaBytes is 0 unless the allocation had a quota at readAt. usedBytes includes this mount's saves since.
 	quotaBytes, usedBytes int64
-	readAt                time.Time
+	// These are the same for the total quota, which counts all written bytes.
+	totalQuotaBytes, totalBytes int64
+	readAt                      time.Time
 	// hasRefusal means that a quota has refused a save since.
 	hasRefusal bool
 }
 
-func (q *quotaEstimate) isExceededBy(addedBytes int64) bool {
-	return q.quotaBytes != 0 && addedBytes > 0 && q.usedBytes+addedBytes > q.quotaBytes
+func (q *quotaEstimate) isExceededBy(addedBytes, writtenBytes int64) bool {
+	return q.quotaBytes != 0 && addedBytes > 0 && q.usedBytes+addedBytes > q.quotaBytes ||
+		q.totalQuotaBytes != 0 && q.totalBytes+writtenBytes > q.totalQuotaBytes
+}
+
+// getTotalQuota returns zeros unless the members enforce one.
+func getTotalQuota(state *history.State) (quotaBytes, usedBytes int64) {
+	if !state.Usage.IsCounted {
+		return 0, 0
+	}
+	return state.Settings.TotalQuotaBytes, state.Usage.GetTotalBytes()
 }
 
 // readState also updates the estimate of v.
@@ -29,7 +40,9 @@ func (f *fileSystem) readState(ctx context.Context, v *volume) (*history.State, 
 	startedAt := time.Now()
 	state, err := v.ReadState(ctx)
 	if err == nil {
-		f.runLocked(func() { v.quota = quotaEstimate{state.Settings.QuotaBytes, state.GetUsedBytes(), startedAt, false} })
+		estimate := quotaEstimate{quotaBytes: state.Settings.QuotaBytes, usedBytes: state.GetUsedBytes(), readAt: startedAt}
+		estimate.totalQuotaBytes, estimate.totalBytes = getTotalQuota(state)
+		f.runLocked(func() { v.quota = estimate })
 	}
 	return state, err
 }
@@ -45,21 +58,23 @@ func (f *fileSystem) loadQuota(ctx context.Context, v *volume) {
 func (f *fileSystem) refreshQuota(ctx context.Context, v *volume) (err error) {
 	var isNeeded bool
 	if f.runLocked(func() {
-		isNeeded = v.quota.hasRefusal || v.quota.quotaBytes != 0 && time.Since(v.quota.readAt) > cacheTimeout
+		isNeeded = v.quota.hasRefusal || (v.quota.quotaBytes != 0 || v.quota.totalQuotaBytes != 0) && time.Since(v.quota.readAt) > cacheTimeout
 	}); isNeeded {
 		_, err = f.readState(ctx, v)
 	}
 	return err
 }
 
-// checkQuota precedes a write through h that ends at the offset end. Only a current reading refuses one.
+// checkQuota precedes a write of size bytes at offset through h. Only a current reading refuses one.
 // The holder of a lock gets the error at its save instead, because a database must still be able to roll back.
-func (f *fileSystem) checkQuota(ctx context.Context, h *fileHandle, end int64) error {
-	n := h.node
+func (f *fileSystem) checkQuota(ctx context.Context, h *fileHandle, offset, size int64) error {
+	n, end := h.node, offset+size
+	writtenBytes := n.edit.draft.GetWrittenSize() + size
+	writtenBytes = min(writtenBytes, max(n.edit.size, end))
 	isExceeded := func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return !n.isUnlinked && n.volume.quota.isExceededBy(end-n.entry.size) && len(h.listLockedFileIDs()) == 0
+		return !n.isUnlinked && n.volume.quota.isExceededBy(end-n.entry.size, writtenBytes) && len(h.listLockedFileIDs()) == 0
 	}
 	if !isExceeded() {
 		return nil
@@ -67,6 +82,10 @@ func (f *fileSystem) checkQuota(ctx context.Context, h *fileHandle, end int64) e
 	state, err := f.readState(ctx, n.volume)
 	if err != nil || !isExceeded() {
 		return err
+	}
+	if quotaBytes, usedBytes := getTotalQuota(state); quotaBytes != 0 && usedBytes+writtenBytes > quotaBytes {
+		return fmt.Errorf("%w: the save would add %d bytes, and %d of the total quota of %d are used",
+			engine.ErrQuotaExceeded, writtenBytes, usedBytes, quotaBytes)
 	}
 	return fmt.Errorf("%w: the file would have %d bytes, and %d of %d are used",
 		engine.ErrQuotaExceeded, end, state.GetUsedBytes(), state.Settings.QuotaBytes)

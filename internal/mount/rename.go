@@ -97,6 +97,7 @@ func (f *fileSystem) checkSource(r *rename) error {
 		// The stored content may be a whole file, such as a log that is rotated, and it replaces nothing.
 		return nil
 	default:
+		bases.clearInheritedFailures(path)
 		return failure
 	}
 }
@@ -175,6 +176,9 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 			sourcePath, otherTypePath = r.source.getPath(), r.getOtherTypePath()
 			r.addFileRename(m)
 		}, r.applyFileRename)
+		if errors.Is(err, engine.ErrOutcomeUnknown) {
+			f.runLocked(r.recordUncertainRename)
+		}
 		switch failed := findFailedCondition(err); {
 		case failed.Kind == 0:
 			return err
@@ -213,7 +217,10 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 		if copyName, err = f.keepRenamedFile(ctx, r.source, r.newParent, r.newName); err != nil {
 			return err
 		}
-		f.runLocked(func() { r.source.volume.bases.recordRefusedSource(r.source.getPath(), r.sender) })
+		defer f.runLocked(func() {
+			r.source.volume.bases.recordRefusedSource(r.source.getPath(), r.sender)
+			r.source.volume.bases.recordRefusedTarget(conflictPath, r.sender)
+		})
 	}
 	return f.refuseNameChange(r.source.volume, r.sender, conflictPath, copyName)
 }
@@ -335,6 +342,8 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 		return err
 	}
 	var sourcePath, targetPath string
+	var renamed directoryRename
+	var hasUnknownVersions bool
 	err := f.commitInDirectories(ctx, []*node{r.source, r.newParent}, exclusiveWeight, func(m *engine.Mutation) {
 		sourcePath, targetPath = r.source.getPath(), r.newParent.getPath()+r.newName
 		m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: sourcePath})
@@ -347,9 +356,13 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 		m.AddChange(history.Change{Kind: history.ChangeRenamePrefix, Source: sourcePath, Path: targetPath + "/"})
 	}, func(result *history.Result) {
 		r.moveSource(result)
-		r.source.volume.bases.renamePrefix(sourcePath, targetPath+"/", r.sender)
-		r.source.volume.recordDirectoryRename(directoryRename{sourcePath, targetPath + "/", result.Version})
+		renamed = directoryRename{sourcePath, targetPath + "/", result.Version}
+		hasUnknownVersions = r.source.volume.bases.renamePrefix(renamed.source, renamed.target, r.sender)
+		r.source.volume.recordDirectoryRename(renamed)
 	})
+	if hasUnknownVersions {
+		f.readMovedVersions(ctx, r.source.volume, renamed, r.sender.userID)
+	}
 	switch {
 	case errors.Is(err, engine.ErrPathAbsent):
 		return errOutdatedNode

@@ -19,7 +19,9 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 		var saveErr error
 		h := f.getHandle(in.Fh)
 		if h.isWritable {
-			saveErr = f.saveHandle(ctx, h, new(f.threads.findProcess(&in.InHeader)))
+			closer := f.threads.findProcess(&in.InHeader)
+			f.runLocked(func() { h.countClose(closer) })
+			saveErr = f.saveHandle(ctx, h, &closer)
 			f.recordClose(h)
 			f.shareSave(ctx, h)
 		}
@@ -142,8 +144,10 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 		f.runLocked(func() { err = n.failure })
 		return err
 	}
-	e.hasFailed = true
-	f.runLocked(func() { n.volume.bases.recordFailure(n.getPath(), e.saver, n.entry.stamp, findErrorNumber(err)) })
+	f.runLocked(func() {
+		e.hasFailed = true
+		n.volume.bases.recordFailure(n.getPath(), e.saver, n.entry.stamp, findErrorNumber(err))
+	})
 	f.keepUnsavedContent(n, err)
 	f.dropUncertainAppends(n, err)
 	return err

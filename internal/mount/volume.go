@@ -44,6 +44,8 @@ type volume struct {
 	// directoryRenames are the last ones of this mount, in their order.
 	directoryRenames []directoryRename
 	locks            map[lockKey]*ownedLock
+	// flockedIDs has the files on which flock was called.
+	flockedIDs map[uint64]bool
 	// grantCount is the number of lock requests that the members have granted.
 	grantCount uint64
 	// lockedAt is the time of the last one. cachedNames is in the order of time.
@@ -57,6 +59,8 @@ type volume struct {
 	// inodeOwnerIDs maps the ID of each directory to the node that last showed it.
 	inodeOwnerIDs  map[uint64]uint64
 	directoryTimes directoryTimes
+	// uncertainSaves maps a path to its last save with an unknown outcome.
+	uncertainSaves map[string]*uncertainSave
 	// snapshotDirectory is nil until its first lookup.
 	snapshotDirectory *node
 }
@@ -95,10 +99,10 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, inodeMask uint64) *volume {
 	return &volume{
 		Store:  content.Store{Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache},
-		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{},
+		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{}, flockedIDs: map[uint64]bool{},
 		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: makeBaseTable(&f.threads),
 		inodeOwnerIDs: map[uint64]uint64{}, directoryTimes: directoryTimes{changes: map[uint64]nameChange{}, startedAt: f.startedAt},
-		shownIDs: map[uint64]shownID{}, lateSaves: map[*fileHandle]time.Time{},
+		shownIDs: map[uint64]shownID{}, lateSaves: map[*fileHandle]time.Time{}, uncertainSaves: map[string]*uncertainSave{},
 	}
 }
 

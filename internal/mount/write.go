@@ -41,7 +41,7 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			if e.writeFailure != nil {
 				return e.writeFailure
 			}
-			err = f.checkQuota(ctx, h, offset+int64(len(data)))
+			err = f.checkQuota(ctx, h, offset, int64(len(data)))
 			// A refused append leaves no gap, so the earlier ones are still saved, and later ones may succeed.
 			if err != nil && e.isAppend && change.isAppend {
 				e.split = nil

@@ -126,6 +126,18 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A clean restart of a mount fenced the holder of a free lock](mount-clean-restart-fences-holder-of-free-lock.md)
 - [Another mount's append landed inside one writev](mount-long-writev-append-is-split.md)
 - [mkdir got ESTALE just after its parent was replaced](mount-mkdir-below-replaced-directory-is-stale.md)
+- [A directory's rename made an outdated editor current](mount-directory-rename-advances-base.md)
+- [A library's fallback replaced the save that had refused its rename](mount-copy-after-refused-rename.md)
+- [The second rename of a temporary file was not checked](mount-second-rename-is-unchecked.md)
+- [A shell that had saved a file could never save it after a colleague](mount-shell-never-advances-base.md)
+- [Waiting for a lock counted as a read](mount-open-before-lock-is-a-read.md)
+- [A program read a colleague's save into its own output](mount-reopened-output-is-another-save.md)
+- [A refused truncation diverted another program's appends](mount-refused-truncation-diverts-log.md)
+- [An append made a mount forget a failed save](mount-append-hides-failed-save.md)
+- [A save that had timed out made all later ones conflict](mount-timed-out-save-is-a-conflict.md)
+- [Programs succeeded on an exhausted total quota](mount-total-quota-fails-late.md)
+- [A copy missed an append that preceded its open](mount-copy-ends-at-cached-size.md)
+- [A lock's holder found names that the previous holder had removed](mount-lock-keeps-removed-names.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)

@@ -37,7 +37,7 @@ A base now remembers where its user's appends began, and the mount undoes its la
 
 The bases that a directory's rename left at the old paths were at first never advanced, because the mount does not know the versions of the moved files.
 After `mv out out.old; cp -r out.old out`, a running program's saves became conflict copies (`mount_own_directory_rename_diverts_saves`).
-They now count as current, until a read of the moved file shows another version, which any copy needs first. `TestConflicts/OwnDirectoryRename` shows both cases.
+The rename now [reads those versions](mount-directory-rename-advances-base.md). `TestConflicts/OwnDirectoryRename` shows both cases.
 
 ## Options that were rejected
 

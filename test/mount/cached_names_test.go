@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -24,7 +25,8 @@ var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"OpenAfterListingAndAppend": testOpenAfterListingAndAppend, "OpenBesideStat": testOpenBesideStat,
 	"OpenOfReplacedLink": testOpenOfReplacedLink, "OpenWithoutLookup": testOpenWithoutLookup, "RenameToOwnName": testRenameToOwnName,
 	"RemovalOfCachedName": testRemovalOfCachedName, "ReusedSnapshotName": testReusedSnapshotName,
-	"RenameDeletesOnlyOtherType": testRenameDeletesOnlyOtherType,
+	"RenameDeletesOnlyOtherType": testRenameDeletesOnlyOtherType, "CopyAfterRemoteAppend": testCopyAfterRemoteAppend,
+	"LockExpiresRemovedNames": testLockExpiresRemovedNames,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -217,4 +219,29 @@ func TestUnavailableFileBlocksOnlyItsReads(t *testing.T) {
 	f.RequireAbsent("degraded")
 	// Unlike cat, dd calls no fstat, which would read the file at a later version.
 	require.Contains(t, reader.runCommand("dd bs=4096 of=/dev/null <&3"), "Input/output error")
+}
+
+func testCopyAfterRemoteAppend(t *testing.T, f *fixture) {
+	f.second.writeFile("log", "first,")
+	log := f.second.openFile("log", os.O_WRONLY|os.O_APPEND)
+	writeText(t, log, "second")
+	f.first.listNames(".")
+	require.NoError(t, log.Close())
+	source, err := unix.Open(f.first.getPath("log"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(source)
+	target := f.first.openFile("copy", os.O_WRONLY|os.O_CREATE)
+	_, err = unix.CopyFileRange(source, nil, int(target.Fd()), nil, 1<<20, 0)
+	require.NoError(t, cmp.Or(err, target.Close()))
+	f.RequireFile("copy", []byte("first,second"))
+}
+
+func testLockExpiresRemovedNames(t *testing.T, f *fixture) {
+	f.PutFile("lock", nil)
+	lock := f.first.openFile("lock", os.O_RDONLY)
+	f.first.writeFile("file", "job")
+	require.NoError(t, os.Mkdir(f.first.getPath("directory"), 0o755))
+	require.NoError(t, cmp.Or(os.Remove(f.second.getPath("file")), os.Remove(f.second.getPath("directory")), lockFile(lock, unix.LOCK_EX)))
+	require.ErrorIs(t, unix.Access(f.first.getPath("file"), unix.F_OK), unix.ENOENT)
+	require.ErrorIs(t, unix.Stat(f.first.getPath("directory"), new(unix.Stat_t)), unix.ENOENT)
 }

@@ -68,6 +68,7 @@ func TestConflicts(t *testing.T) {
 		}
 	}
 	maps.Copy(tests, baseTests)
+	maps.Copy(tests, indirectSaveTests)
 	maps.Copy(tests, failureTests)
 	runSubtests(t, startCluster(t), tests)
 }

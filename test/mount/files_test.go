@@ -23,6 +23,7 @@ var fileTests = map[string]func(*testing.T, *fixture){
 	"OpenSeesLastSave": testOpenSeesLastSave, "OpenFileKeepsVersion": testOpenFileKeepsVersion, "PartialSaveIsHidden": testPartialSaveIsHidden,
 	"RangeWrites": testRangeWrites, "Appends": testAppends, "Names": testNames, "Attributes": testAttributes,
 	"ImplicitDirectories": testImplicitDirectories, "LargeDirectory": testLargeDirectory, "Quota": testQuota, "Pruning": testPruning,
+	"TotalQuota": testTotalQuota,
 }
 
 func TestFiles(t *testing.T) {
@@ -261,4 +262,15 @@ func testPruning(t *testing.T, f *fixture) {
 	_, err = io.ReadAll(replaced)
 	require.ErrorIs(t, err, syscall.ESTALE)
 	f.second.requireFile("edited", "edit"+content[4:]+string(make([]byte, 1<<20))+"edit")
+}
+
+func testTotalQuota(t *testing.T, f *fixture) {
+	f.PutFile("existing", []byte(makeText("existing", 768<<10)))
+	f.Cluster.MustRun("allocation", "set", f.GetName(), "--total-quota", "1MiB")
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(f.first.directory, &usage))
+	require.EqualValues(t, 256<<10, usage.Bavail*uint64(usage.Bsize))
+	_, err := f.first.openFile("existing", os.O_WRONLY).WriteString(makeText("replacement", 512<<10))
+	require.ErrorIs(t, err, syscall.EDQUOT)
+	f.first.writeFile("small", makeText("small", 128<<10))
 }

@@ -61,6 +61,9 @@ func NewDraft(base *Version, stager Stager, space *SpoolSpace) *Draft {
 // GetSize returns the length of the content.
 func (d *Draft) GetSize() int64 { return d.size }
 
+// GetWrittenSize estimates the bytes that a save stores. It includes those that later writes have replaced in another segment.
+func (d *Draft) GetWrittenSize() int64 { return min(d.writtenBytes, d.size) }
+
 // HasUnwrittenRange reports whether any range is a hole, or a piece of a stored version.
 func (d *Draft) HasUnwrittenRange() bool {
 	// A sequential rewrite leaves such ranges at the end.

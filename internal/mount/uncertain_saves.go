@@ -1,0 +1,128 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/posixattr"
+)
+
+// A save that has timed out may be applied later. Its process must not take it for a colleague's, or it could never save again.
+
+// These bound volume.uncertainSaves, and the attempts of each. A forgotten save only causes a conflict.
+const maxUncertainSaves, maxUncertainAttempts = 10_000, 64
+
+// uncertainSave is the attempts of one process to replace one version. fileSystem.mutex guards it.
+type uncertainSave struct {
+	saver    process
+	replaced stamp
+	attempts []saveAttempt
+	// applied is zero until an attempt is found to be stored.
+	applied stamp
+}
+
+// saveAttempt describes the file that an attempt would leave. A rename knows its stamp. A write knows only its ID, and modTime,
+// which the mount has chosen to the nanosecond.
+type saveAttempt struct {
+	stamp   stamp
+	modTime string
+}
+
+// addSaveAttempt needs the mutex.
+func (v *volume) addSaveAttempt(path string, saver process, replaced stamp, attempt saveAttempt) *uncertainSave {
+	save := v.uncertainSaves[path]
+	if save == nil || save.saver != saver || save.replaced.contentVersion != replaced.contentVersion {
+		if len(v.uncertainSaves) >= maxUncertainSaves {
+			clear(v.uncertainSaves)
+		}
+		save = &uncertainSave{saver: saver, replaced: replaced}
+		v.uncertainSaves[path] = save
+	}
+	if len(save.attempts) < maxUncertainAttempts && !slices.Contains(save.attempts, attempt) {
+		save.attempts = append(save.attempts, attempt)
+	}
+	return save
+}
+
+// recordUncertainSave follows a commit of the edit of n with an unknown outcome. The caller holds both locks.
+func (n *node) recordUncertainSave() {
+	// A time that the program has set may be that of another's save too.
+	if e := n.edit; !e.isAppend && !e.isOutdated && e.attributes[posixattr.ModTimeKey] == nil {
+		attempt := saveAttempt{stamp{fileID: n.entry.fileID}, posixattr.FormatTime(e.modTime)}
+		e.uncertainSave = n.volume.addSaveAttempt(n.getPath(), e.saver, n.entry.stamp, attempt)
+	}
+}
+
+// recordUncertainRename needs the mutex.
+func (r *rename) recordUncertainRename() {
+	path := r.newParent.getPath() + r.newName
+	r.source.volume.addSaveAttempt(path, r.sender, r.getTargetEntry().stamp, saveAttempt{stamp: r.source.entry.stamp})
+}
+
+// settleUncertainSave records the save of found, which was read at name in parent, if that is an attempt with an unknown outcome.
+func (f *fileSystem) settleUncertainSave(ctx context.Context, parent *node, name string, found *entry) error {
+	v := parent.volume
+	var path string
+	var save *uncertainSave
+	var isRenamed, isWritten bool
+	f.runLocked(func() {
+		if len(v.uncertainSaves) == 0 || !found.isStored() {
+			return
+		}
+		path = parent.getPath() + name
+		if save = v.uncertainSaves[path]; save != nil && found.stamp != save.replaced {
+			isRenamed = slices.Contains(save.attempts, saveAttempt{stamp: found.stamp})
+			isWritten = slices.Contains(save.attempts, saveAttempt{stamp{fileID: found.fileID}, found.attributes[posixattr.ModTimeKey]})
+		}
+	})
+	if !isRenamed && !isWritten {
+		return nil
+	}
+	// Another program may have changed the applied save, and kept its time. Only the direct successor of the base is certain.
+	if isWritten {
+		earlier, err := f.readPathAt(ctx, v, path, found.fileVersion-1)
+		if err != nil && !errors.Is(err, engine.ErrVersionPruned) && !errors.Is(err, engine.ErrPermission) {
+			return err
+		}
+		isWritten = err == nil && earlier.contentVersion == save.replaced.contentVersion
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if v.uncertainSaves[path] == save {
+		if delete(v.uncertainSaves, path); isRenamed || isWritten {
+			save.applied = found.stamp
+			v.bases.recordSave(path, save.saver, save.replaced, found)
+		}
+	}
+	return nil
+}
+
+// adoptUncertainSave precedes the repetition of a save. If an earlier attempt was applied, the edit of n replaces that.
+// The caller holds the lock of n.
+func (f *fileSystem) adoptUncertainSave(ctx context.Context, n *node) error {
+	var save *uncertainSave
+	var parent *node
+	var name string
+	if f.runLocked(func() { save, parent, name = n.edit.uncertainSave, n.parent, n.name }); save == nil {
+		return nil
+	}
+	found, err := f.readName(ctx, parent, name, false)
+	if err == nil {
+		err = f.settleUncertainSave(ctx, parent, name, &found)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if e := n.edit; err == nil && found.isStored() && found.stamp == save.applied {
+		for _, h := range n.handles {
+			if h.base == n.entry.stamp && h.opener.userID == e.saver.userID {
+				h.base = found.stamp
+			}
+		}
+		n.entry, e.shared, e.uncertainSave = found, sharedContent{}, nil
+	}
+	return err
+}
