@@ -40,8 +40,8 @@ func makeBaseHolder(p process, relatives []relative) *baseHolder {
 
 // mayBeRunning is isRunning, except that it is true for a process that the mount cannot identify.
 func (p process) mayBeRunning() bool {
-	if p.instance == 0 {
-		return p.id == 0 || !errors.Is(unix.Kill(p.id, 0), unix.ESRCH)
+	if p.instance == 0 || p.isHidden() {
+		return p.isHidden() || !errors.Is(unix.Kill(p.id, 0), unix.ESRCH)
 	}
 	return p.isRunning()
 }

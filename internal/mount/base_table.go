@@ -31,6 +31,9 @@ type baseTable struct {
 	baseCount, maxCount, sweptCount int
 	log                             *baseLog
 	threads                         *threadTable
+	// lockEpoch counts the exclusive locks of hidden processes. hiddenLocks has its value for each one that is held.
+	lockEpoch   uint32
+	hiddenLocks map[*ownedLock]uint32
 }
 
 type pathKey struct {
@@ -46,7 +49,7 @@ type evictedKey struct {
 func makeBaseTable(threads *threadTable) baseTable {
 	return baseTable{
 		directories: map[string]map[uint64][]base{}, holders: map[process]*baseHolder{}, evictedVersions: map[evictedKey]uint64{},
-		maxCount: maxBaseCount, sweptCount: minSweptCount, threads: threads,
+		maxCount: maxBaseCount, sweptCount: minSweptCount, threads: threads, hiddenLocks: map[*ownedLock]uint32{},
 	}
 }
 

@@ -23,8 +23,10 @@ type base struct {
 	// extendedVersion, unless 0, is the history.File.Version from which only appends of the same user have led to stamp.
 	extendedVersion uint64
 	// scope selects the processes that inherit the base. A value above 0 limits them to the descendants of holder.lineage[scope-1].
-	scope   int32
-	removal removal
+	scope int32
+	// lockEpoch is baseTable.lockEpoch at the last read or save. It is not logged.
+	lockEpoch uint32
+	removal   removal
 	// failure, unless 0, means that holder has changed the file, and that no save has stored that change under its name.
 	failure syscall.Errno
 	// isFailureInherited means that later saves have changed only a part of the file since failure. It refuses only one rename.
@@ -176,11 +178,14 @@ func (t *baseTable) recordRead(path string, p process, seen *entry) {
 			}
 		}
 		own := findBaseOf(bases, reader)
+		if t.resistsRead(own) && own.stamp != seen.stamp {
+			return bases
+		}
 		if own == nil || own.stamp != seen.stamp {
 			own = takeBaseOf(&bases, reader)
 			*own = base{holder: reader, stamp: seen.stamp}
 		}
-		own.scope, own.removal, own.isHint, own.hasRead = scope, notRemoved, false, true
+		own.scope, own.removal, own.isHint, own.hasRead, own.lockEpoch = scope, notRemoved, false, true, t.lockEpoch
 		return bases
 	})
 }
@@ -294,9 +299,9 @@ func (t *baseTable) forgetRead(path string, p process, seen stamp) {
 	})
 }
 
-// recordCreation follows the creation of an empty file, which gives its creator no base.
+// recordCreation follows the creation of an empty file, which gives its creator no base, but advances one that it has.
 func (t *baseTable) recordCreation(path string, p process, created *entry) {
-	t.recordReplacement(path, p, stamp{}, created, func(own *base) { own.isHint, own.hasRead, own.origin = true, false, nil })
+	t.recordReplacement(path, p, stamp{}, created, func(own *base) { own.hasRead, own.origin = false, nil })
 }
 
 // recordReplacement also advances the user's other processes that had the replaced version,
@@ -314,7 +319,7 @@ func (t *baseTable) recordReplacement(path string, p process, replaced stamp, sa
 			isCurrent := b.stamp == replaced || replaced.contentVersion == 0 && b.removal >= removedSameVersion
 			b.isSaver, b.failure, b.extendedVersion = b == own, 0, 0
 			if b == own || isCurrent && b.holder.userID == p.userID {
-				b.stamp, b.scope, b.removal = saved.stamp, emptyScope, notRemoved
+				b.stamp, b.scope, b.removal, b.lockEpoch = saved.stamp, emptyScope, notRemoved, t.lockEpoch
 			} else if b.origin = nil; b.stamp == previous && b.isInheritedBy(saver) {
 				b.scope = emptyScope
 			}

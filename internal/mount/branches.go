@@ -99,7 +99,8 @@ func (n *node) hasOtherAppender(opener process) bool {
 // They would share its edit, and follow the node into the conflict copy. The caller holds both locks.
 func (h *fileHandle) wouldDivertAppends() bool {
 	n := h.node
-	return n.trunk == nil && h.hasDirectWrites && n.hasOtherAppender(h.opener) && (n.edit == nil || n.edit.isAppend && h.changedEdit != n.edit) &&
+	hasOnlyOthersAppends := n.edit == nil || n.edit.isAppend && h.changedEdit != n.edit
+	return n.trunk == nil && h.hasDirectWrites && n.hasOtherAppender(h.opener) && hasOnlyOthersAppends &&
 		h.base != n.entry.stamp && n.volume.bases.findOwnBase(n.getPath(), h.opener) != n.entry.stamp
 }
 

@@ -88,8 +88,9 @@ func (f *fileSystem) expireLostName(n *node) {
 	}
 }
 
-// refuseCachedName follows a read that did not find the unused file or the directory n under its name. If the kernel may have reached n by that name,
-// it makes the kernel look it up again. It does so once, because a descriptor with O_PATH reaches n too.
+// refuseCachedName follows a read that did not find the unused file or the directory n under its name.
+// If the kernel may have reached n by that name, it makes the kernel look it up again.
+// It does so once, because a descriptor with O_PATH reaches n too.
 func (f *fileSystem) refuseCachedName(n *node) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

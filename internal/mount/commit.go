@@ -39,7 +39,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	if err := f.adoptUncertainSave(ctx, n); err != nil {
 		return err
 	}
-	if !e.isOutdated || e.size == 0 && n.entry.size == 0 {
+	if f.runLocked(n.applyOwnerBase); !e.isOutdated || e.size == 0 && n.entry.size == 0 {
 		commit := f.commitIfUnchanged
 		if e.isAppend && e.size > 0 {
 			commit = f.commitAppend
@@ -191,6 +191,7 @@ func (f *fileSystem) applySave(n *node, result *history.Result, prepared *conten
 		}
 	}
 	n.volume.bases.recordInheritedFailure(n.getPath(), e.saver, e.inheritedFailure)
+	n.savingOwner = e.lockOwner
 	f.advanceHandles(n, e, previous.stamp)
 	if e.appendTimer != nil {
 		e.appendTimer.Stop()

@@ -88,6 +88,7 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 	f.runLocked(func() {
 		n.failure = errConflict
 		n.volume.bases.recordConflict(conflictPath, getSender(ctx))
+		n.volume.bases.recordHiddenConflict(conflictPath, getSender(ctx), n.savingOwner)
 		n.volume.bases.recordFailure(conflictPath, getSender(ctx), stored, syscall.ESTALE)
 	})
 	f.reportConflict(n.volume, conflictPath, copyName)
@@ -111,7 +112,10 @@ func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, 
 
 // refuseNameChange ends a rename or an unlink that would discard an unseen version of conflictPath.
 func (f *fileSystem) refuseNameChange(v *volume, sender process, conflictPath, copyName string) error {
-	f.runLocked(func() { v.bases.recordConflict(conflictPath, sender) })
+	f.runLocked(func() {
+		v.bases.recordConflict(conflictPath, sender)
+		v.bases.recordHiddenConflict(conflictPath, sender, process{})
+	})
 	f.reportConflict(v, conflictPath, copyName)
 	return errConflict
 }

@@ -143,7 +143,7 @@ func (n *node) findOwnEdit(name string, p process) *node {
 		if e == nil || child.name != name || child.parent != n || child.isUnlinked || e.isAppend || e.hasFailed || e.isFenced || e.size == 0 {
 			continue
 		}
-		if p.id != 0 && (e.saver == p || e.saver.userID == p.userID && e.writers[p.id]) {
+		if !p.isHidden() && (e.saver == p || e.saver.userID == p.userID && e.writers[p.id]) {
 			return child
 		}
 	}

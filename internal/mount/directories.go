@@ -17,7 +17,7 @@ import (
 
 // The node of a directory stands for its marker, and not for its path: a process may keep it as its working directory while another
 // mount gives its name to another one. Reads below it count only once it is confirmed, and changes of its names are conditional on it.
-// A directory without a marker is known by the absence of one, and by its parent.
+// A directory without a marker is known by the absence of one, by its parent, and by its files (unmarked_directories.go).
 
 const (
 	// currentVersion makes confirmDirectory read in any case.
@@ -29,7 +29,7 @@ const (
 // isSameDirectory reports whether found, which was read at the path of n, is that directory. The caller holds the mutex.
 func (n *node) isSameDirectory(found *entry) bool {
 	switch {
-	case !n.fileType.IsDir() || !found.fileType.IsDir():
+	case !n.fileType.IsDir() || !found.fileType.IsDir() || n.isRenamedAway:
 		return false
 	case n.entry.isStored():
 		return found.stamp == n.entry.stamp
@@ -76,7 +76,10 @@ func (f *fileSystem) confirmDirectory(ctx context.Context, directory *node, minV
 // confirmParent is confirmDirectory for what a lookup has found.
 func (f *fileSystem) confirmParent(ctx context.Context, parent *node, found *entry) error {
 	if found.isStored() {
-		return f.confirmDirectory(ctx, parent, found.fileVersion)
+		if err := f.confirmDirectory(ctx, parent, found.fileVersion); err != nil {
+			return err
+		}
+		return f.confirmUnmarkedDirectories(ctx, parent, found.fileVersion)
 	}
 	err := f.confirmDirectory(ctx, parent, found.version)
 	if found.isPresent() || !errors.Is(err, errOutdatedNode) {
@@ -121,6 +124,19 @@ func (f *fileSystem) refreshDirectory(ctx context.Context, n *node) error {
 		return errOutdatedNode
 	}
 	return nil
+}
+
+// findReturnedDirectory returns the node, or nil, that found had under the same name before another mount renamed it and back.
+// The caller holds the mutex.
+func (f *fileSystem) findReturnedDirectory(parent *node, name string, found *entry) *node {
+	n := f.nodes[parent.volume.inodeOwnerIDs[found.fileID]]
+	if n == nil || n.parent != parent || n.name != name || n.isUnlinked || !n.entry.isStored() || found.version < n.entry.version {
+		return nil
+	}
+	if !n.isSameDirectory(found) {
+		return nil
+	}
+	return n
 }
 
 // readOwnEntry reads the name of n without content, and again if this mount renames n meanwhile.
@@ -172,6 +188,12 @@ func (f *fileSystem) followMarker(ctx context.Context, n *node, found *entry) er
 func (f *fileSystem) enterDirectory(ctx context.Context, n *node) error {
 	if err := f.confirmDirectory(ctx, n, currentVersion); err != nil {
 		return err
+	}
+	var version uint64
+	if f.runLocked(func() { version = n.entry.version }); n.volume != nil {
+		if err := f.confirmUnmarkedDirectories(ctx, n, version); err != nil {
+			return err
+		}
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -55,7 +55,7 @@ func (f *fileSystem) commitInDirectories(
 		}, func(result *history.Result) {
 			for _, n := range required {
 				if n.entry.version < result.Version && n.entry.isRemoved {
-					n.entry = f.makeImplicitDirectory(n.getPath())
+					n.entry, n.unmarkedVersion = f.makeImplicitDirectory(n.getPath()), result.Version
 				}
 				n.entry.version = max(n.entry.version, result.Version)
 			}

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -42,6 +43,8 @@ type edit struct {
 	attributes attributeChanges
 	// saver is the process that made the last change.
 	saver process
+	// lockOwner identifies a hidden saver, once a request has named it. Only the mutex guards it.
+	lockOwner process
 	// owner, unless nil, is the handle of the last change that was neither an append nor a mapped write.
 	owner *fileHandle
 	// writers has the IDs of the processes whose close saves the edit. A process may change its user before the close.
@@ -82,6 +85,8 @@ type modification struct {
 	isAppend bool
 	// writer is nil if a close must not save the change.
 	writer *process
+	// lockOwner is 0 unless the request has one.
+	lockOwner uint64
 	// isOpening marks the truncation by an open, and beginsSave one that the kernel can still repeat.
 	isOpening, beginsSave bool
 }
@@ -190,6 +195,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 		n.volume.bases.recordChange(n.getPath(), h.opener, n.entry.stamp, h.opened, !change.isAppend)
 	}
 	n.recordPageUse(h, h.hasDirectWrites)
+	e.lockOwner = cmp.Or(h.opener.withLockOwner(change.lockOwner), e.lockOwner)
 	h.changedEdit, e.isRedirected = e, change.writer != nil && h.openerCloseCount > 0
 	if !change.isAppend {
 		e.isAppend, e.isOutdated = false, e.isOutdated || !h.hasSeenVersion(isCoordinated)

@@ -113,7 +113,9 @@ func (f *fileSystem) addNode(v *volume, parent *node, name string, stored entry)
 	f.lastID++
 	n := &node{id: f.lastID, volume: v, fileType: stored.fileType, lock: make(chan struct{}, 1), entry: stored}
 	if stored.fileType == fs.ModeDir {
-		n.children = map[string]*node{}
+		if n.children = map[string]*node{}; !stored.isStored() {
+			n.unmarkedVersion = stored.version
+		}
 	}
 	if parent != nil {
 		n.attachTo(parent, name)

@@ -138,6 +138,7 @@ func (f *fileSystem) recordLock(v *volume, l *ownedLock) error {
 	path := filepath.Join(f.lockRecords.directory, fmt.Sprintf("%016x", condition.Lease))
 	f.runLocked(func() {
 		v.grantCount++
+		v.bases.recordHiddenLock(l)
 		holder, isRecorded, l.recordPath = l.holder, l.recordedSequence == condition.Version, path
 	})
 	if isRecorded {

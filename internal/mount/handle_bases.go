@@ -20,6 +20,8 @@ type handleBase struct {
 	// isUnread means that the opener has an earlier base than that of the handle, and has read nothing since the open or the last lock.
 	// The kernel then has no pages of the file, so the first read reaches the mount.
 	isUnread bool
+	// hasRead means that the handle counts as having read a stored version.
+	hasRead bool
 	// hasUnusedBase means that the opener has its base from this open alone, and cannot have read or changed the file since.
 	hasUnusedBase bool
 	// isSuperseded means that another user of the mount has saved the file since base.
@@ -55,6 +57,9 @@ func (h *fileHandle) recordReadAccess() {
 	if h.isWritable {
 		earlier = n.volume.bases.findBase(n.getPath(), h.opener, &n.entry)
 	}
+	if h.opener.isHidden() {
+		earlier = cmp.Or(n.volume.bases.findOtherHiddenBase(n.getPath(), h.opener.userID, n.entry.stamp), earlier)
+	}
 	// No read of an empty file reaches the mount.
 	if h.base, h.isUnread, h.isSuperseded = n.entry.stamp, true, false; earlier == (stamp{}) || earlier == h.base || n.entry.size == 0 {
 		h.recordRead()
@@ -64,6 +69,7 @@ func (h *fileHandle) recordReadAccess() {
 func (h *fileHandle) recordRead() {
 	n := h.node
 	h.base, h.isUnread, h.isSuperseded, h.hasPendingTruncation = n.entry.stamp, false, false, false
+	h.hasRead = true
 	n.volume.bases.recordRead(n.getPath(), h.opener, &n.entry)
 }
 
@@ -82,7 +88,8 @@ func (n *node) recordPageRead(reader *fileHandle) {
 		return
 	}
 	for _, h := range n.handles {
-		if h.isUnread && (h.opener == reader.opener || !h.isWritable || h.hasReadLock()) {
+		isReader := h == reader || h.opener == reader.opener && !h.opener.isHidden()
+		if h.isUnread && (isReader || !h.isWritable || h.hasReadLock()) {
 			h.recordRead()
 		}
 	}
@@ -110,7 +117,7 @@ func (h *fileHandle) withdrawUnusedBase(isFlock bool) bool {
 		}
 		flockedIDs[n.entry.fileID] = true
 	}
-	if !h.hasUnusedBase || h.isUnread || !n.entry.isStored() {
+	if !h.hasUnusedBase || h.isUnread || h.opener.isHidden() || !n.entry.isStored() {
 		return false
 	}
 	n.volume.bases.forgetRead(n.getPath(), h.opener, h.base)
@@ -204,7 +211,7 @@ func (h *fileHandle) isCoordinated() bool {
 
 // countClose precedes the save at a close of h. The caller holds the mutex.
 func (h *fileHandle) countClose(closer process) {
-	if closer != h.opener {
+	if closer != h.opener || closer.isHidden() {
 		return
 	}
 	// A redirection may also leave the file empty.

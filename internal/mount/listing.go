@@ -139,6 +139,9 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 	if err == nil {
 		err = f.confirmDirectory(ctx, directory, result.Answer.Version)
 	}
+	if err == nil {
+		err = f.confirmUnmarkedDirectories(ctx, directory, findLastFileVersion(result.Answer))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +175,7 @@ func (f *fileSystem) needsLookup(parent *node, name string, found *entry) bool {
 	if known := parent.children[name]; known != nil && known.fileType.IsDir() && found.fileType.IsDir() {
 		return !known.isSameDirectory(found)
 	}
-	return f.findInodeOwner(parent, name, found) != nil
+	return f.findInodeOwner(parent, name, found) != nil || f.findReturnedDirectory(parent, name, found) != nil
 }
 
 // fillListing adds names from offset on, with the attributes of those that are recent enough. The caller holds the mutex.

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -75,7 +76,11 @@ func (f *fileSystem) resolveName(ctx context.Context, parent *node, name string,
 		return err
 	}
 	err = f.refreshName(ctx, parent, name, false, check, func(current *node, found *entry) {
-		if child = current; child == nil && found.isPresent() {
+		if child = cmp.Or(current, f.findReturnedDirectory(parent, name, found)); child != current {
+			child.attachTo(parent, name)
+			child.updateEntry(found)
+		}
+		if child == nil && found.isPresent() {
 			if child = f.addNode(parent.volume, parent, name, *found); isInodeTaken {
 				child.substituteID = makeFileID(rand.Uint64())
 			}

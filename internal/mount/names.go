@@ -55,6 +55,9 @@ func (f *fileSystem) storeMarker(ctx context.Context, directory, child *node) er
 	if f.runLocked(func() { isNeeded = !directory.entry.isStored() && directory.getPath() != "" }); !isNeeded {
 		return nil
 	}
+	if err := f.confirmUnmarkedDirectories(ctx, directory, currentVersion); err != nil {
+		return err
+	}
 	err := f.commitInDirectories(ctx, []*node{directory}, sharedWeight, func(m *engine.Mutation) {
 		// Another mount may have removed the whole directory.
 		if child.entry.isStored() || directory.entry.isRemoved {

@@ -39,6 +39,10 @@ type node struct {
 	removalVersion uint64
 	// lookupVersion is the last version at which a name of the directory was read.
 	lookupVersion uint64
+	// unmarkedVersion, unless 0, is the last version at which the directory was known to have its path, and had no marker.
+	unmarkedVersion uint64
+	// isRenamedAway means that another machine has renamed the directory since, and that its path has other files.
+	isRenamedAway bool
 	// substituteID, unless 0, is shown instead of the ID of a directory that another one had first.
 	substituteID uint64
 	// creation is nil unless an open on this mount has created the file, and it still has that name.
@@ -59,6 +63,8 @@ type node struct {
 	failure error
 	// writerLockedIDs are the files that the last writer had locked.
 	writerLockedIDs []uint64
+	// savingOwner is the edit.lockOwner of the last save.
+	savingOwner process
 	// copiedStamp is the content that a refused rename has kept as a conflict copy.
 	copiedStamp stamp
 }

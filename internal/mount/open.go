@@ -95,7 +95,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 			return errOutdatedNode
 		}
 		// copy_file_range and sendfile end at the kernel's size without asking. The lookup of the repetition sets it.
-		if isRead && n.hasOutdatedSize && n.shownSize != n.getSize() && !refused.isRepeatedBy(n) && header.Pid != 0 {
+		if isRead && n.hasOutdatedSize && n.shownSize != n.getSize() && !refused.isRepeatedBy(n) && !opener.isHidden() {
 			return errOutdatedNode
 		}
 		if own != nil && own.trunk == n {
@@ -125,7 +125,8 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 
 // addHandle needs the mutex.
 func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.OpenOut) *fileHandle {
-	h := &fileHandle{node: n, opener: opener, handleBase: makeHandleBase(n, opener, &creation{startedAt: time.Now(), minVersion: n.entry.version})}
+	opened := &creation{startedAt: time.Now(), minVersion: n.entry.version}
+	h := &fileHandle{node: n, opener: opener, handleBase: makeHandleBase(n, opener, opened)}
 	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
 	h.isAppend = h.isWritable && flags&syscall.O_APPEND != 0
 	f.lastID++

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -120,7 +121,7 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 			found = r.target.entry
 		}
 		opened, path = v.bases.findOrigin(r.source.getPath(), r.sender, r.source.entry.stamp), r.newParent.getPath()+r.newName
-		isChecked = r.mayReplace && opened != nil && v.bases.findBase(path, r.sender, &found) == stamp{}
+		isChecked = r.mayReplace && opened != nil && r.findTargetBase(path, &found) == stamp{}
 		isSeen = v.bases.isSavedByUser(path, r.sender.userID, found.stamp)
 		changeVersion = findExtendedVersion(v.bases.getBases(path), r.sender.userID, &found)
 	})
@@ -220,6 +221,7 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 		defer f.runLocked(func() {
 			r.source.volume.bases.recordRefusedSource(r.source.getPath(), r.sender)
 			r.source.volume.bases.recordRefusedTarget(conflictPath, r.sender)
+			r.source.volume.bases.recordHiddenConflict(conflictPath, r.sender, r.source.savingOwner)
 		})
 	}
 	return f.refuseNameChange(r.source.volume, r.sender, conflictPath, copyName)
@@ -241,7 +243,7 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 	m.AddCondition(stamp{fileID: r.source.entry.fileID}.makeCondition(sourcePath))
 	if r.mayReplace {
 		m.AddCondition(history.Condition{Kind: history.ConditionPrefixAbsent, Path: targetPath + "/"})
-		base := bases.findBase(targetPath, r.sender, r.getTargetEntry())
+		base := r.findTargetBase(targetPath, r.getTargetEntry())
 		if r.replaced != nil {
 			base = r.replaced.stamp
 		}
@@ -264,6 +266,12 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 	if inherited := r.findInheritedAttributes(); len(inherited) > 0 {
 		m.AddChange(inherited.makeChange(targetPath))
 	}
+}
+
+// findTargetBase needs the mutex.
+func (r *rename) findTargetBase(path string, stored *entry) stamp {
+	bases := &r.source.volume.bases
+	return cmp.Or(bases.findOwnerBase(path, r.source.savingOwner), bases.findBase(path, r.sender, stored))
 }
 
 // getTargetEntry returns what the mount has last found under the new name. The caller holds the mutex.

@@ -18,6 +18,7 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		var saveErr error
 		h := f.getHandle(in.Fh)
+		f.runLocked(func() { h.recordOwnerClose(h.opener.withLockOwner(in.LockOwner)) })
 		if h.isWritable {
 			closer := f.threads.findProcess(&in.InHeader)
 			f.runLocked(func() { h.countClose(closer) })

@@ -26,6 +26,9 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 			change.writer, change.isAppend = new(f.threads.findProcess(&in.InHeader)), in.Flags&syscall.O_APPEND != 0
 		}
+		if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+			change.lockOwner = in.LockOwner
+		}
 		var hasRemainder bool
 		change.apply = func(ctx context.Context, e *edit) (err error) {
 			defer func() {
@@ -41,7 +44,10 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			if e.writeFailure != nil {
 				return e.writeFailure
 			}
-			err = f.checkQuota(ctx, h, offset, int64(len(data)))
+			// No program gets the error of a mapped write, or can repeat it. The save fails instead, and keeps the content.
+			if change.writer != nil {
+				err = f.checkQuota(ctx, h, offset, int64(len(data)))
+			}
 			// A refused append leaves no gap, so the earlier ones are still saved, and later ones may succeed.
 			if err != nil && e.isAppend && change.isAppend {
 				e.split = nil
@@ -97,6 +103,9 @@ func (f *fileSystem) truncateFile(ctx context.Context, in *fuse.SetAttrIn, size 
 	}
 	sender := f.threads.findProcess(&in.InHeader)
 	change := modification{apply: truncateTo(size), writer: &sender}
+	if in.Valid&fuse.FATTR_LOCKOWNER != 0 {
+		change.lockOwner = in.LockOwner
+	}
 	if id, hasHandle := in.GetFh(); hasHandle {
 		return f.modifyFile(ctx, f.getHandle(id), change)
 	}

@@ -138,6 +138,11 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Programs succeeded on an exhausted total quota](mount-total-quota-fails-late.md)
 - [A copy missed an append that preceded its open](mount-copy-ends-at-cached-size.md)
 - [A lock's holder found names that the previous holder had removed](mount-lock-keeps-removed-names.md)
+- [A working directory without a marker became the next one at its path](mount-unmarked-working-directory-follows-name.md)
+- [A viewer outside a mount's PID namespace made an editor current](mount-other-pid-namespace-shares-base.md)
+- [A creation by an append erased its process's base](mount-creation-by-append-erases-base.md)
+- [A quota dropped the writes of a mapping](mount-quota-drops-mapped-writes.md)
+- [A directory that was renamed and back left its open files behind](mount-returned-directory-has-two-nodes.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)
@@ -311,9 +316,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
 - Open: [A lock holder has descriptors from before and after another mount's save: one misses the other's writes until `fsync` or a lock call](open-mount-locked-write-is-hidden-from-earlier-descriptor.md)
-- Open: [A mount cannot see its users' PID namespace, and another of your programs reads a colleague's save: your outdated editor replaces that save without a conflict](open-mount-other-pid-namespace-shares-base.md)
 - Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)
-- Open: [You work in a directory that S3 has created. It is renamed elsewhere, and S3 fills its path again: your `rm` deletes the new files](open-mount-unmarked-working-directory-follows-name.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [Three members have about 1 MB free, and others are down: deletions end with an unknown outcome](open-node-full-members-stall-deletions.md)
 - Open: [A drained node's data does not fit on the others: they fill, and saves fail](open-operator-drain-fills-nodes-and-fails-saves.md)

@@ -28,7 +28,7 @@ The first version also let a rename resolve its source anew, while the kernel mo
 A seeded model test found that in 1 of 48 seeds. Such a rename now gets `ESTALE`, and is repeated (`TestFiles/RenameOfCachedDirectory`).
 Another seed showed that a directory which had been renamed and renamed back kept a detached node, whose open files a later rename did not move. The node now regains its name (`TestFiles/ReturnedDirectory`).
 
-**Left.** A directory without a marker that is renamed and then filled again by S3 looks unchanged. Nothing stored at that path differs, and the kernel does not say which directories are in use.
+A directory without a marker that is renamed and then filled again by S3 [needs the history](mount-unmarked-working-directory-follows-name.md).
 
 **Test.** `TestFiles`: `ReplacedWorkingDirectory`, `PathThroughReplacedDirectory`, `SaveBelowLink` and `RemovalOfCachedName` failed before. `RewrittenMarker` and `RestoredDirectory` guard what worked.
 

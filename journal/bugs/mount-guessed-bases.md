@@ -47,7 +47,7 @@ The rename now [reads those versions](mount-directory-rename-advances-base.md). 
 | Ignore only the saver's own read | A commit hook, and `git merge` within `git pull`, read in another process |
 | After a restart, take each older process as outdated for files that were saved since its start | The shell that has started the mount is such a process, and would get conflicts for files that it has never read |
 | Direct I/O, so that the mount sees every read | Shared mappings of such a handle fail before Linux 6.6, and each small read is a request |
-| For processes outside the PID namespace, let no read advance a base | Every save after a reload would be a conflict. They remain one process for each user |
+| For processes outside the PID namespace, let no read advance a base | Every save after a reload would be a conflict. [Their lock owners](mount-other-pid-namespace-shares-base.md) later solved that |
 
 ## Test
 

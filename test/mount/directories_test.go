@@ -22,7 +22,9 @@ var directoryTests = map[string]func(*testing.T, *fixture){
 	"RewrittenMarker": testRewrittenMarker, "RestoredDirectory": testRestoredDirectory, "SaveBelowLink": testSaveBelowLink,
 	"DirectoryInodes": testDirectoryInodes, "DirectoryTimes": testDirectoryTimes, "SeekAfterDeletions": testSeekAfterDeletions,
 	"LongestPaths": testLongestPaths, "RenameOfCachedDirectory": testRenameOfCachedDirectory,
-	"ReturnedDirectory": testReturnedDirectory,
+	"ReturnedDirectory": testReturnedDirectory, "DirectoryReturnsByName": testDirectoryReturnsByName,
+	"RefilledUnmarkedDirectory": testRefilledUnmarkedDirectory, "UnmarkedDirectoryOutlivesItsFiles": testUnmarkedDirectoryOutlivesItsFiles,
+	"UnmarkedDirectoryWithoutHistory": testUnmarkedDirectoryWithoutHistory,
 }
 
 // openDirectory returns a descriptor, which refers to the directory as a working directory does.

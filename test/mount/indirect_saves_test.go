@@ -19,6 +19,7 @@ var indirectSaveTests = map[string]func(*testing.T, *fixture){
 	"SecondRename": testSecondRename, "ShellSavesInTurn": testShellSavesInTurn, "ChildOfCreator": testChildOfCreator,
 	"RefusedTruncationOfLog": testRefusedTruncationOfLog, "ReopenedOutput": testReopenedOutput,
 	"AppendAfterFailedSave": testAppendAfterFailedSave, "OpenBeforeLockIsNoRead": testOpenBeforeLockIsNoRead,
+	"CreationByAppend": testCreationByAppend, "MappedWritesBeyondQuota": testMappedWritesBeyondQuota,
 }
 
 func testFileReturnsAfterDirectoryRename(t *testing.T, f *fixture) {
@@ -150,4 +151,27 @@ func testOpenBeforeLockIsNoRead(t *testing.T, f *fixture) {
 	f.second.requireScript("printf 7 >counter")
 	require.NoError(t, lockFile(file, unix.LOCK_EX))
 	require.ErrorIs(t, replaceContent(file, "outdated"), syscall.ESTALE)
+}
+
+func testCreationByAppend(t *testing.T, f *fixture) {
+	f.loadFile("d/cut.edl")
+	f.second.requireScript("rm d/cut.edl")
+	file := f.first.openFile("d/cut.edl", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	writeText(t, file, "the")
+	require.NoError(t, file.Close())
+	f.second.requireScript("printf irs >>d/cut.edl")
+	f.requireRefusedSaves("d/cut.edl")
+}
+
+func testMappedWritesBeyondQuota(t *testing.T, f *fixture) {
+	f.Cluster.MustRun("allocation", "set", f.GetName(), "--quota", "1000")
+	require.NoError(t, unix.Statfs(f.first.directory, new(unix.Statfs_t)))
+	file, content := f.first.openFile("file", os.O_RDWR|os.O_CREATE), makeText("mapped", 8192)
+	require.NoError(t, file.Truncate(int64(len(content))))
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len(content), unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	copy(mapping, content)
+	require.NoError(t, unix.Munmap(mapping))
+	require.ErrorIs(t, file.Close(), syscall.EDQUOT)
+	require.Equal(t, []string{content}, f.first.readUnsavedFiles())
 }

@@ -32,6 +32,8 @@ func TestPrivilegedSetups(t *testing.T) {
 		"TruncationByAnotherUser": testTruncationByAnotherUser, "OverwritesOfTwoUsers": testOverwritesOfTwoUsers,
 		"RedirectedOutput": testRedirectedOutput, "PatchOfUnsavedContent": testPatchOfUnsavedContent,
 		"CreationBelowReplacedDirectory": testCreationBelowReplacedDirectory, "LongAppendCalls": testLongAppendCalls,
+		"HiddenViewerAdvancesNoEditor": testHiddenViewerAdvancesNoEditor, "HiddenProcessSavesAfterReload": testHiddenProcessSavesAfterReload,
+		"HiddenProcessesSaveUnderLock": testHiddenProcessesSaveUnderLock,
 	})
 }
 

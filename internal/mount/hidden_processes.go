@@ -1,0 +1,124 @@
+//go:build linux
+
+package mount
+
+import "slices"
+
+// The kernel sends the process ID 0 for all processes outside the mount's PID namespace, so those of one user share one base.
+// A read cannot advance that, because the reader may be a viewer beside an outdated editor. It does so only after a conflict,
+// or under a lock that was taken since.
+//
+// A close and a direct write do name their process, by its lock owner. So a close gives that owner a base for what it has read,
+// which decides its saves in place, and the renames of files that it has saved. An owner is a kernel address. It is unique while
+// its process runs, and its reuse can only cause a conflict.
+
+// maxOwnerBases bounds those of one path, because the mount cannot tell which owners have ended.
+const maxOwnerBases = 32
+
+func (p process) isHidden() bool { return p.id == 0 }
+
+func (p process) isLockOwner() bool { return p.isHidden() && p.instance != 0 }
+
+// withLockOwner returns the zero process unless p is hidden and lockOwner is known.
+func (p process) withLockOwner(lockOwner uint64) process {
+	if !p.isHidden() || lockOwner == 0 {
+		return process{}
+	}
+	return process{instance: lockOwner, userID: p.userID}
+}
+
+// recordHiddenLock follows each grant of l.
+func (t *baseTable) recordHiddenLock(l *ownedLock) {
+	if _, isKnown := t.hiddenLocks[l]; !isKnown && l.wasExclusive && l.holder.locker.isHidden() {
+		t.lockEpoch++
+		t.hiddenLocks[l] = t.lockEpoch
+	}
+}
+
+// precedesLock reports whether a hidden process of the user of b has taken an exclusive lock since b was set, and holds it.
+func (t *baseTable) precedesLock(b *base) bool {
+	for l, epoch := range t.hiddenLocks {
+		if epoch > b.lockEpoch && l.holder.locker.userID == b.holder.userID {
+			return true
+		}
+	}
+	return false
+}
+
+// resistsRead reports whether own, which may be nil, is a shared base that a read of another version must leave.
+func (t *baseTable) resistsRead(own *base) bool {
+	return own != nil && own.holder.isHidden() && !own.isHint && own.stamp != unknownBase && !t.precedesLock(own)
+}
+
+// findOtherHiddenBase returns a base other than current that some hidden process of userID has, or zero.
+func (t *baseTable) findOtherHiddenBase(path string, userID uint32, current stamp) stamp {
+	for _, b := range t.getBases(path) {
+		if b.holder.isHidden() && b.holder.userID == userID && !b.isHint && b.stamp != current {
+			return b.stamp
+		}
+	}
+	return stamp{}
+}
+
+// findOwnerBase returns zero if the shared base decides.
+func (t *baseTable) findOwnerBase(path string, owner process) stamp {
+	if owner.isLockOwner() {
+		if own := findBaseOf(t.getBases(path), t.getHolder(owner)); own != nil && !t.precedesLock(own) {
+			return own.stamp
+		}
+	}
+	return stamp{}
+}
+
+// recordOwnerRead follows a close by owner of a handle that has read seen.
+func (t *baseTable) recordOwnerRead(path string, owner process, seen stamp) {
+	reader := t.getHolder(owner)
+	t.updateBases(path, func(bases []base) []base {
+		*takeBaseOf(&bases, reader) = base{holder: reader, stamp: seen, hasRead: true, lockEpoch: t.lockEpoch}
+		if index := slices.IndexFunc(bases, func(b base) bool { return b.holder.isLockOwner() }); len(bases) > maxOwnerBases {
+			return slices.Delete(bases, index, index+1)
+		}
+		return bases
+	})
+}
+
+// recordHiddenConflict follows a refused change by p, which may have been owner. The next read then gives the shared base.
+func (t *baseTable) recordHiddenConflict(path string, p, owner process) {
+	if !p.isHidden() {
+		return
+	}
+	shared := t.getHolder(p)
+	t.updateBases(path, func(bases []base) []base {
+		own := takeBaseOf(&bases, shared)
+		own.stamp, own.isHint, own.isSaver = unknownBase, false, false
+		return slices.DeleteFunc(bases, func(b base) bool { return owner.isLockOwner() && b.holder.process == owner })
+	})
+}
+
+// recordOwnerClose precedes the save at a close of h by owner, which is zero unless the process is hidden. The caller holds the mutex.
+func (h *fileHandle) recordOwnerClose(owner process) {
+	n := h.node
+	if !owner.isLockOwner() {
+		return
+	}
+	if e := n.edit; e != nil && h.changedEdit == e && !e.lockOwner.isLockOwner() {
+		e.lockOwner = owner
+	}
+	// The late close of an earlier version must not undo a reload.
+	isLatest := n.isAttached() || n.volume.bases.findOwnerBase(n.getPath(), owner) == stamp{}
+	if h.hasRead && h.base == n.entry.stamp && isLatest {
+		n.volume.bases.recordOwnerRead(n.getPath(), owner, h.base)
+	}
+}
+
+// applyOwnerBase precedes a commit of the edit of n, whose writer is known only by now. The caller holds both locks.
+func (n *node) applyOwnerBase() {
+	e := n.edit
+	hasRead := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.hasRead && h.changedEdit == e })
+	if e.isAppend || hasRead || !n.entry.isStored() || n.trunk != nil {
+		return
+	}
+	if own := n.volume.bases.findOwnerBase(n.getPath(), e.lockOwner); own != (stamp{}) {
+		e.isOutdated = own != n.entry.stamp
+	}
+}

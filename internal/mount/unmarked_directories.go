@@ -1,0 +1,189 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// Nothing at its path tells a directory without a marker from the next such one. Its files do, because a rename moves all of them:
+// it is the same directory if one has stayed, or if the history shows that each has ended in another way.
+
+const (
+	// witnessCount is the number of files among which one that has stayed is sought.
+	witnessCount = 32
+	// maxWitnessChanges bounds the search in the history. Beyond it, the directory counts as renamed.
+	maxWitnessChanges = 32
+)
+
+// confirmUnmarkedDirectories is confirmDirectory for those directories that identify directory, and were found without a marker.
+// It precedes each use of a stored name in directory. Only the creation of a name, which replaces nothing, does without it.
+func (f *fileSystem) confirmUnmarkedDirectories(ctx context.Context, directory *node, minVersion uint64) error {
+	var checks errgroup.Group
+	f.runLocked(func() {
+		for _, n := range directory.listIdentifyingDirectories() {
+			if n.isRenamedAway {
+				checks.Go(func() error { return errOutdatedNode })
+			} else if n.unmarkedVersion != 0 && n.unmarkedVersion < minVersion && !n.volume.isSnapshot() {
+				checks.Go(func() error { return f.confirmUnmarkedDirectory(ctx, n) })
+			}
+		}
+	})
+	return checks.Wait()
+}
+
+func (f *fileSystem) confirmUnmarkedDirectory(ctx context.Context, n *node) error {
+	search := renameSearch{volume: n.volume}
+	if err := n.volume.pathLock.Acquire(ctx, sharedWeight); err != nil {
+		return err
+	}
+	defer n.volume.pathLock.Release(sharedWeight)
+	f.runLocked(func() {
+		search.path, search.knownVersion = n.getPath(), n.unmarkedVersion
+		// This mount's own rename of an ancestor has rewritten all files.
+		for _, renamed := range n.volume.directoryRenames {
+			if strings.HasPrefix(search.path, renamed.target) {
+				search.knownVersion = max(search.knownVersion, renamed.version)
+			}
+		}
+	})
+	current, err := search.listFiles(ctx, currentVersion)
+	// An absent directory is no error, and a later file needs the search from the same version.
+	if err != nil || len(current.Entries) == 0 {
+		return err
+	}
+	isRenamed, err := search.findRename(ctx, current)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	// Without the history, only a file that this mount knows can show that the directory has stayed.
+	if errors.Is(err, engine.ErrVersionPruned) || errors.Is(err, engine.ErrPermission) {
+		isRenamed, err = !slices.ContainsFunc(current.Entries, func(listed history.Entry) bool {
+			return n.hasDescendant(listed.Path[len(search.path):], listed.File.ID)
+		}), nil
+	}
+	switch {
+	case err != nil || n.unmarkedVersion == 0:
+		return err
+	case isRenamed:
+		n.isRenamedAway, n.entry.hasSuccessor = true, true
+		n.detachFromParent()
+		return errOutdatedNode
+	case n.entry.isStored() && n.entry.fileVersion <= current.Version:
+		n.unmarkedVersion = 0
+	default:
+		n.unmarkedVersion = max(n.unmarkedVersion, current.Version)
+	}
+	return nil
+}
+
+// hasDescendant reports whether the node at path below n has fileID. The caller holds the mutex.
+func (n *node) hasDescendant(path string, fileID uint64) bool {
+	for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
+		if n = n.children[name]; n == nil {
+			return false
+		}
+	}
+	return n.entry.fileID == fileID
+}
+
+// findLastFileVersion returns a version from which on a listing has had the same entries. A prefix has none of its own.
+func findLastFileVersion(answer *history.Answer) (version uint64) {
+	for i := range answer.Entries {
+		if answer.Entries[i].IsPrefix {
+			return answer.Version
+		}
+		version = max(version, answer.Entries[i].File.Version)
+	}
+	return version
+}
+
+// renameSearch looks for a rename, above knownVersion, of the directory that then had path.
+type renameSearch struct {
+	volume       *volume
+	path         string
+	knownVersion uint64
+}
+
+// readAt takes currentVersion or a number.
+func (s *renameSearch) readAt(ctx context.Context, query history.Query, version uint64) (*history.Answer, error) {
+	if version != currentVersion {
+		query.AtVersion, query.Version = true, version
+	}
+	result, err := s.volume.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
+	return result.Answer, err
+}
+
+func (s *renameSearch) listFiles(ctx context.Context, version uint64) (*history.Answer, error) {
+	return s.readAt(ctx, history.Query{Kind: history.QueryList, Path: s.path, Limit: witnessCount, WithoutAttributes: true}, version)
+}
+
+// findRename takes the result of listFiles for the current version.
+func (s *renameSearch) findRename(ctx context.Context, current *history.Answer) (isRenamed bool, _ error) {
+	for range maxWitnessChanges {
+		isUnchanged := func(listed history.Entry) bool { return listed.File.Version <= s.knownVersion }
+		if s.knownVersion >= current.Version || slices.ContainsFunc(current.Entries, isUnchanged) {
+			return false, nil
+		}
+		// A directory that has lost its last file is restored by the next one.
+		known, err := s.listFiles(ctx, s.knownVersion)
+		if err != nil || len(known.Entries) == 0 {
+			return false, err
+		}
+		// In a numbered sequence, the last file tends to stay longest.
+		endVersion, err := s.findEnd(ctx, &known.Entries[len(known.Entries)-1], current.Version)
+		if err != nil || endVersion == 0 {
+			return false, err
+		}
+		if isRenamed, err := s.isRenamedAt(ctx, endVersion); isRenamed || err != nil {
+			return isRenamed, err
+		}
+		s.knownVersion = endVersion
+	}
+	return true, nil
+}
+
+// findEnd returns a version at which witness has left its path, or 0 if it is there at lastVersion.
+func (s *renameSearch) findEnd(ctx context.Context, witness *history.Entry, lastVersion uint64) (endVersion uint64, _ error) {
+	query := history.Query{Kind: history.QueryFile, Path: witness.Path, HasRange: true}
+	for presentVersion, version := s.knownVersion, lastVersion; version > presentVersion; version = (presentVersion + endVersion) / 2 {
+		answer, err := s.readAt(ctx, query, version)
+		if err != nil {
+			return 0, err
+		}
+		if answer.File != nil && answer.File.ID == witness.File.ID {
+			presentVersion = version
+		} else {
+			endVersion = version
+		}
+	}
+	return endVersion, nil
+}
+
+// isRenamedAt reports whether the batch at version has renamed the directory or an ancestor.
+func (s *renameSearch) isRenamedAt(ctx context.Context, version uint64) (bool, error) {
+	answer, err := s.readAt(ctx, history.Query{Kind: history.QueryLog, Limit: 1}, version)
+	if err != nil {
+		return false, err
+	}
+	if len(answer.Log) == 0 || answer.Log[0].Batch.Version != version {
+		return false, engine.ErrVersionPruned
+	}
+	for index, operation := range answer.Log[0].Batch.Operations {
+		isRename := func(change history.Change) bool {
+			return change.Kind == history.ChangeRenamePrefix && strings.HasPrefix(s.path, change.Source)
+		}
+		if answer.Log[0].Results[index].Status == history.StatusOK && slices.ContainsFunc(operation.Changes, isRename) {
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,22 @@
+# A working directory without a marker became the next one at its path
+
+Found by an independent test of the mount, by a model.
+
+**How it showed.** `mount_unmarked_working_directory_follows_name`: S3 had created a directory. Another mount renamed it, and S3 filled the path again. `rm` in the first directory deleted the new files.
+
+**Cause.** [A directory is its marker](mount-directory-was-a-path.md), and nothing at the path tells two without one apart.
+
+**Fix.** Its files do. Before the mount uses a file that is newer than the version at which it last knew the directory, it lists up to 32 files.
+If one is unchanged since that version, the directory has stayed, because a rename rewrites all. Otherwise the mount takes a file of that version, bisects the history for its end, and reads that batch.
+A rename of the prefix means `ESTALE`. After any other change, the search continues from there. The first removal or rename in such a directory always checks, because the kernel may have cached the name.
+
+| Rejected option | Why not |
+|---|---|
+| Store a marker at each `chdir` or `opendir` | `ls` would change the allocation, and S3 could no longer remove the directory by deleting its files |
+| Query the last deletion of the marker | It needs a new format, and the CLI's rename stores no marker |
+
+**Left.** The creation of a name does not check, so it may go into the new directory. It replaces nothing there.
+
+**Test.** `TestFiles/RefilledUnmarkedDirectory` failed before. `UnmarkedDirectoryOutlivesItsFiles` and `UnmarkedDirectoryWithoutHistory` guard against false alarms.
+
+**Cost.** One listing for each unmarked directory of a path, at an `opendir` or at the lookup of a newer file, if the allocation has changed. A working directory gets a false `ESTALE` if its files were all replaced more than 32 times over, or beyond the retention, since its last use.

@@ -1,0 +1,66 @@
+//go:build linux
+
+package mount
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// In these tests, the first mount sees none of its callers.
+
+func testHiddenViewerAdvancesNoEditor(t *testing.T, f *fixture) {
+	f.first = f.startIsolatedMount()
+	for method, save := range saveMethods {
+		name := method + "/cut.edl"
+		f.loadFile(name)
+		f.PutFile(name, []byte("theirs"))
+		require.Equal(t, "theirs", f.first.requireScript("cat "+name))
+		for range 2 {
+			require.ErrorIs(t, save(f.first.getPath(name), "ours"), syscall.ESTALE, method)
+			f.RequireFile(name, []byte("theirs"))
+		}
+		f.first.requireFile(name, "theirs")
+		require.NoError(t, save(f.first.getPath(name), "merged"), method)
+		f.RequireFile(name, []byte("merged"))
+	}
+}
+
+func testHiddenProcessSavesAfterReload(t *testing.T, f *fixture) {
+	f.first = f.startIsolatedMount()
+	for _, method := range []string{"InPlace", "RenameOver", "OpenForUpdate"} {
+		name := method + "/cut.edl"
+		f.loadFile(name)
+		f.PutFile(name, []byte("draft"))
+		f.first.requireFile(name, "draft")
+		require.NoError(t, saveMethods[method](f.first.getPath(name), "merged"), method)
+
+		// Another program's save leaves the editor outdated.
+		f.PutFile(name, []byte("their draft"))
+		f.first.requireScript("sed -i 's/ draft/s/' " + name)
+		require.ErrorIs(t, saveMethods[method](f.first.getPath(name), "ours"), syscall.ESTALE, method)
+		f.RequireFile(name, []byte("theirs"))
+	}
+}
+
+func testHiddenProcessesSaveUnderLock(t *testing.T, f *fixture) {
+	requirePrograms(t, "flock")
+	mounts := []*mount{f.startIsolatedMount(), f.startIsolatedMount()}
+	f.PutFile("counter", []byte("0"))
+	for index := range 6 {
+		mounts[index%2].requireScript("exec 9>>lock; flock 9; count=$(cat counter); printf $((count + 1)) >counter")
+		f.RequireFile("counter", fmt.Append(nil, index+1))
+	}
+
+	// A lock from before the read protects nothing.
+	f.first = mounts[0]
+	require.NoError(t, lockFile(f.first.openFile("lock", os.O_RDONLY), syscall.LOCK_EX))
+	f.loadFile("d/cut.edl")
+	f.PutFile("d/cut.edl", []byte("theirs"))
+	f.first.requireScript("cat d/cut.edl")
+	f.requireRefusedSaves("d/cut.edl")
+}

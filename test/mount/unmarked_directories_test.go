@@ -1,0 +1,89 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+func testRefilledUnmarkedDirectory(t *testing.T, f *fixture) {
+	renameByClient := func(name string) {
+		_, err := f.RenamePrefix(t.Context(), name+"/", name+".old/", client.RenamePrefixOptions{})
+		require.NoError(t, err)
+	}
+	for name, rename := range map[string]func(string){
+		"by-mount": func(name string) { f.second.requireScript("mv " + name + " " + name + ".old") }, "by-client": renameByClient,
+		"after-put": func(name string) { f.PutFile(name+"/pass/frame", []byte("again")); renameByClient(name) },
+	} {
+		f.PutFile(name+"/pass/frame", []byte("obsolete"))
+		directory := f.first.openDirectory(name + "/pass")
+		// The kernel then sends the first unlink without a lookup.
+		f.first.listNames(name + "/pass")
+		rename(name)
+		f.PutFile(name+"/pass/frame", []byte("final"))
+		for index, err := range []error{
+			unix.Unlinkat(directory, "frame", 0), unix.Renameat(directory, "frame", directory, "moved"),
+			openAndClose(directory, "frame", unix.O_WRONLY|unix.O_TRUNC), openAndClose(directory, ".", unix.O_RDONLY),
+		} {
+			require.ErrorIs(t, err, syscall.ESTALE, "%s, call %d", name, index)
+		}
+		f.first.requireFile(name+"/pass/frame", "final")
+		require.NoError(t, openAndClose(f.first.openDirectory(name+"/pass"), "frame", unix.O_RDONLY))
+	}
+}
+
+// testUnmarkedDirectoryOutlivesItsFiles replaces all files, in each way but a rename by another machine.
+func testUnmarkedDirectoryOutlivesItsFiles(t *testing.T, f *fixture) {
+	f.PutFile("a/spool/job-0", nil)
+	directory := f.first.openDirectory("a/spool")
+	for index := 1; index <= 4; index++ {
+		f.PutFile(fmt.Sprint("a/spool/job-", index), nil)
+		f.Cluster.MustRun("rm", fmt.Sprint(f.GetName(), "/a/spool/job-", index-1))
+	}
+	require.NoError(t, openAndClose(directory, "job-4", unix.O_RDONLY))
+	f.PutFile("a/spool/job-4", []byte("again"))
+	require.NoError(t, openAndClose(directory, "job-4", unix.O_RDONLY))
+	f.Cluster.MustRun("rm", f.GetName()+"/a/spool/job-4")
+	f.PutFile("a/spool/job-5", nil)
+	require.NoError(t, openAndClose(directory, "job-5", unix.O_RDONLY))
+	require.NoError(t, unix.Rename(f.first.getPath("a"), f.first.getPath("b")))
+	require.NoError(t, unix.Unlinkat(directory, "job-5", 0))
+}
+
+func testUnmarkedDirectoryWithoutHistory(t *testing.T, f *fixture) {
+	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{Retention: new(time.Duration(0))}))
+	f.PutFile("a/file", []byte(makeText("original", 1<<20)))
+	probe, err := f.Open(t.Context(), "a/file")
+	require.NoError(t, err)
+	defer probe.Close()
+	directory, file := f.first.openDirectory("a"), f.first.openFile("a/file", os.O_WRONLY|os.O_TRUNC)
+	writeText(t, file, "ours")
+	require.NoError(t, file.Close())
+	waitUntil(t, func() bool {
+		_, err := probe.ReadAt(make([]byte, 1), 0)
+		return errors.Is(err, client.ErrVersionPruned)
+	})
+	require.NoError(t, openAndClose(directory, "file", unix.O_RDONLY))
+}
+
+func testDirectoryReturnsByName(t *testing.T, f *fixture) {
+	f.second.requireScript("mkdir a; printf old >a/file")
+	file := f.first.openFile("a/file", os.O_RDWR)
+	require.NoError(t, unix.Rename(f.second.getPath("a"), f.second.getPath("moved")))
+	waitUntil(t, func() bool { return unix.Stat(f.first.getPath("a"), new(unix.Stat_t)) != nil })
+	require.NoError(t, unix.Rename(f.second.getPath("moved"), f.second.getPath("a")))
+	require.NoError(t, unix.Rename(f.first.getPath("a"), f.first.getPath("final")))
+	writeText(t, file, "new")
+	require.NoError(t, file.Close())
+	f.RequireFile("final/file", []byte("new"))
+}
