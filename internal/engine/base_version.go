@@ -94,16 +94,16 @@ func (c Call) CheckUnchanged(ctx context.Context, id cluster.AllocationID, path 
 	}
 }
 
-// MakeBaseAt returns the base of a write that follows version. The handle must come from BeginWrite.
-func (h *Handle) MakeBaseAt(version uint64) BaseVersion {
-	return BaseVersion{allocation: h.base.allocation, found: coordinator.Base{Version: version}}
+// DescribeWrite returns the ClientWrite of the handle's write, which was applied at version. The handle must come from BeginWrite.
+func (h *Handle) DescribeWrite(version uint64) ClientWrite {
+	return ClientWrite{StartTime: h.startedAt, Allocation: h.base.allocation, Version: version}
 }
 
-// RaiseBase returns a handle whose writes also follow those that base follows. The handle must come from BeginWrite.
-func (h *Handle) RaiseBase(base BaseVersion) *Handle {
+// RaiseBase returns a handle whose writes also follow earlier. The handle must come from BeginWrite.
+func (h *Handle) RaiseBase(earlier ClientWrite) *Handle {
 	raised := *h
-	if base.allocation == h.base.allocation {
-		raised.base.found.Version = max(h.base.found.Version, base.found.Version)
+	if earlier.Allocation == h.base.allocation {
+		raised.base.found.Version = max(h.base.found.Version, earlier.Version)
 	}
 	return &raised
 }

@@ -83,16 +83,47 @@ func (c Call) BeginRepeatedWrite(ctx context.Context, path string, requestID clu
 	return &begun, nil
 }
 
-// BackdateWrite is BeginWrite for the earlier time startedAt. It returns the handle unchanged if the members no longer know
-// which writes preceded that time, because the write could then replace no file.
+// BackdateWrite is BeginWrite for the earlier time startedAt. If the members no longer know which writes were acknowledged
+// by then, the times of the versions decide, and a later change of path gives ErrBaseUncertain instead of a conflict.
 func (c Call) BackdateWrite(ctx context.Context, path string, startedAt time.Time) (*Handle, error) {
 	base, err := c.readBaseVersion(ctx, path, startedAt)
-	if err != nil || base.found.IsUncertain {
-		return c.Handle, TranslateError(err)
+	if err == nil && base.found.IsUncertain {
+		var version uint64
+		version, err = c.estimateVersionAt(ctx, base.allocation, path, startedAt)
+		base.found.Version = max(base.found.Version, version)
+	}
+	if err != nil {
+		return nil, TranslateError(err)
 	}
 	begun := *c.WithStartTime(startedAt)
 	begun.base = base
 	return &begun, nil
+}
+
+// estimateVersionAt returns a version above which each change of path was made after instant, by the members' clocks.
+func (c Call) estimateVersionAt(ctx context.Context, id cluster.AllocationID, path string, instant time.Time) (uint64, error) {
+	// maxMedianError is by how much the medians of two sets of members' clocks may differ.
+	const maxMedianError = 100 * time.Millisecond
+	age := time.Since(instant)
+	now, err := c.engine.readGroupTime(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	query := history.Query{Kind: history.QueryVersionAtTime, Time: now.Add(maxMedianError - age).UnixNano()}
+	read, err := c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: query})
+	if err != nil {
+		return 0, err
+	}
+	version := read.Answer.FoundVersion
+	if read.Answer.Status != history.StatusVersionPruned || path == "" {
+		return version, nil
+	}
+	// That version is the horizon, below which only the current file has kept its time.
+	read, err = c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path, HasRange: true}})
+	if err == nil && read.Answer.File != nil && read.Answer.File.Time > query.Time {
+		version = min(version, read.Answer.File.Version-1)
+	}
+	return version, err
 }
 
 // BeginUncertainWrite returns the handle for a write that may have begun before its start time, at any time between from and until.

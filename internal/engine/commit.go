@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -99,13 +100,13 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 	}
 	m.allocation, m.Operation.Author = id, c.author
 	c.clearRedundantUnattended(ctx, id, &m.Operation)
-	result, err := c.submitMutation(ctx, m)
-	if err == nil && result.IsRepetition && !caller.ReusableAt.IsZero() {
-		// With a wrong clock this is a new call too, so it gets an error, and not the recorded result.
-		if result.Time > caller.ReusableAt.UnixNano() {
-			return history.Result{}, ErrConcurrentWrite
+	result, err := c.submitInSequence(ctx, m, caller)
+	for err == nil && result.IsRepetition && caller.ReplaceReusedID != nil {
+		var isReused bool
+		if caller.RequestID, isReused = caller.ReplaceReusedID(caller.RequestID, time.Unix(0, result.Time)); !isReused {
+			break
 		}
-		m.Operation.Request = history.Request{}
+		caller.setRequest(&m.Operation)
 		result, err = c.submitMutation(ctx, m)
 	}
 	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
@@ -116,6 +117,31 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 		err = newAlreadyAppliedError(&result)
 	}
 	return result, err
+}
+
+// submitInSequence is submitMutation without conflicts with the caller's own earlier writes.
+func (c Call) submitInSequence(ctx context.Context, m *Mutation, caller Caller) (history.Result, error) {
+	if caller.FindPredecessor == nil {
+		return c.submitMutation(ctx, m)
+	}
+	// Only a conflict reveals that a later write has overtaken this one, so it is checked despite last-writer-wins.
+	for m.Operation.IsUnattended = true; ; {
+		result, err := c.submitMutation(ctx, m)
+		if err != nil || result.Status != history.StatusConflict {
+			return result, err
+		}
+		switch version, err := caller.FindPredecessor(m.allocation, m.Base.found.Version); {
+		case err != nil:
+			return history.Result{}, err
+		case version > m.Base.found.Version:
+			m.Base.found.Version = version
+		case caller.HasLeft:
+			return result, nil
+		default:
+			m.Operation.IsUnattended = false
+			return c.submitMutation(ctx, m)
+		}
+	}
 }
 
 func (c Call) submitMutation(ctx context.Context, m *Mutation) (history.Result, error) {

@@ -18,11 +18,14 @@ type Caller struct {
 	// RequestID, unless it is zero, is equal in all attempts of the client's call. The call then writes each path at most once.
 	RequestID cluster.UniqueID
 	Attempt   uint32
-	// ReusableAt is set for a first attempt whose RequestID an earlier call may have had. A result that was recorded by then
-	// is that call's. A later one may be a repetition's, which has overtaken this attempt.
-	ReusableAt time.Time
+	// ReplaceReusedID is set if another call may have had RequestID. It reports whether the result that was recorded for id
+	// is such a call's. The write is then submitted again with nextID, which may be zero.
+	ReplaceReusedID func(id cluster.UniqueID, recordedAt time.Time) (nextID cluster.UniqueID, isReused bool)
 	// HasLeft means that the client no longer waits, and so may have saved again. See history.Operation.IsUnattended.
 	HasLeft bool
+	// FindPredecessor is set if the write follows writes of the same client that may overlap it. After a conflict, it returns
+	// the version of such a write above base, or else 0. Its error ends the write.
+	FindPredecessor func(id cluster.AllocationID, base uint64) (version uint64, err error)
 }
 
 type commitCheckKey struct{}
@@ -41,11 +44,15 @@ func runCommitCheck(ctx context.Context, operation *history.Operation) (Caller, 
 	}
 	caller, err := check()
 	operation.IsUnattended = caller.HasLeft
-	if !caller.RequestID.IsZero() {
-		operation.Request = history.Request{ID: caller.RequestID, Attempt: caller.Attempt}
-		operation.Request.ID.Sequence ^= xxh3.HashStringSeed(operation.Changes[0].Path, caller.RequestID.Origin)
-	}
+	caller.setRequest(operation)
 	return caller, err
+}
+
+func (c *Caller) setRequest(operation *history.Operation) {
+	if operation.Request = (history.Request{}); !c.RequestID.IsZero() {
+		operation.Request = history.Request{ID: c.RequestID, Attempt: c.Attempt}
+		operation.Request.ID.Sequence ^= xxh3.HashStringSeed(operation.Changes[0].Path, c.RequestID.Origin)
+	}
 }
 
 // clearRedundantUnattended lets members record the conflict of a copy for its repetitions. They record none of an unattended

@@ -12,9 +12,12 @@ import (
 )
 
 // ServeForwardedWrites coordinates the writes that arrive on a plain TCP listener until ctx ends,
-// and then lets those in progress finish.
-func (e *Engine) ServeForwardedWrites(ctx context.Context, listener net.Listener) error {
-	server := rpc.NewServer(rpc.ServerConfig{TLS: e.credentials.NewServerConfig(), Accept: e.acceptForwarder, Logger: e.logger})
+// and then lets those in progress finish. It also answers FetchClientWrites of the other gateways, with findWrite.
+func (e *Engine) ServeForwardedWrites(ctx context.Context, listener net.Listener, findWrite ClientWriteFinder) error {
+	acceptPeer := func(ctx context.Context, state tls.ConnectionState, _ wire.TrafficClass) (rpc.Handler, error) {
+		return e.acceptForwarder(ctx, state, findWrite)
+	}
+	server := rpc.NewServer(rpc.ServerConfig{TLS: e.credentials.NewServerConfig(), Accept: acceptPeer, Logger: e.logger})
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {
@@ -24,10 +27,20 @@ func (e *Engine) ServeForwardedWrites(ctx context.Context, listener net.Listener
 	return nil
 }
 
-func (e *Engine) acceptForwarder(ctx context.Context, state tls.ConnectionState, _ wire.TrafficClass) (rpc.Handler, error) {
+func (e *Engine) acceptForwarder(ctx context.Context, state tls.ConnectionState, findWrite ClientWriteFinder) (rpc.Handler, error) {
 	peer, err := e.credentials.IdentifyPeer(state)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
 	}
-	return forward.NewHandler(ctx, e.router, peer, e.control)
+	handleForwarded, err := forward.NewHandler(ctx, e.router, peer, e.control)
+	if err != nil {
+		return nil, err
+	}
+	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
+		if kind == wire.KindFetchClientWrite {
+			e.serveClientWrite(peer, findWrite, payload, responder)
+		} else {
+			handleForwarded(kind, payload, responder)
+		}
+	}, nil
 }

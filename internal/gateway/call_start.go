@@ -1,55 +1,94 @@
 package gateway
 
 import (
-	"strings"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
 
-// A call begins with the first byte of its first attempt, and conflicts with every save since.
-// The gateway remembers the start of a failed attempt, and leaves that of an interrupted one at the members, for other gateways.
+// A call begins with the first byte of its first attempt, and conflicts with every save since. Each gateway remembers the start of
+// its running and failed attempts, and a repetition asks them all. The start of a long or interrupted attempt is also left at the members,
+// because its gateway may be gone.
 
 const (
 	// startMarkDelay is how long an attempt transfers content before it marks its start, which costs a version.
 	startMarkDelay = time.Second
 	// minFailedCallCount start times are always retained.
-	minFailedCallCount = 32 << 10
+	minFailedCallCount = 128 << 10
 )
 
-type callID struct {
-	requestID   cluster.UniqueID
-	bucket, key string
+// openCalls has the start times of the calls that their SDKs may repeat, by getCallID.
+type openCalls struct {
+	mutex   sync.Mutex
+	running map[cluster.UniqueID]time.Time
+	failed  recentMap[cluster.UniqueID, time.Time]
 }
 
-// failedCalls has the start times of the calls that their SDKs may repeat.
-type failedCalls struct {
-	mutex      sync.Mutex
-	startTimes recentMap[callID, time.Time]
+func (r *request) getCallID() cluster.UniqueID {
+	id := r.requestID
+	id.Sequence ^= xxh3.HashStringSeed(r.key, xxh3.HashString(r.bucket))
+	return id
 }
 
-// findStartTime returns when the call of r began, as far as this gateway knows.
-func (c *failedCalls) findStartTime(r *request) time.Time {
-	if r.attempt > 1 {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if startTime, isFound := c.startTimes.findValue(callID{r.requestID, r.bucket, r.key}); isFound {
-			return startTime
-		}
+// getEarlierTime takes a zero time for unknown.
+func getEarlierTime(first, second time.Time) time.Time {
+	if first.IsZero() || (!second.IsZero() && second.Before(first)) {
+		return second
 	}
-	return r.startTime
+	return first
 }
 
-func (c *failedCalls) recordFailure(r *request) {
-	if r.requestID.IsZero() {
-		return
-	}
-	startTime := c.findStartTime(r)
+// findStartTime returns when the call began, as far as this gateway knows, or zero.
+func (c *openCalls) findStartTime(id cluster.UniqueID) time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.startTimes.setValue(callID{r.requestID, strings.Clone(r.bucket), strings.Clone(r.key)}, startTime, minFailedCallCount)
+	startTime, _ := c.failed.findValue(id)
+	return getEarlierTime(startTime, c.running[id])
+}
+
+// beginAttempt sets r.callStartTime. endAttempt must follow.
+func (c *openCalls) beginAttempt(r *request) {
+	id := r.getCallID()
+	if r.callStartTime = r.startTime; r.attempt > 1 {
+		r.callStartTime = getEarlierTime(c.findStartTime(id), r.startTime)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.running[id] = getEarlierTime(c.running[id], r.callStartTime)
+}
+
+func (c *openCalls) endAttempt(r *request, hasFailed bool) {
+	id := r.getCallID()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.running, id)
+	if hasFailed {
+		// A concurrent attempt may have failed meanwhile. A first one may be a new call with a reused ID.
+		if startTime, _ := c.failed.findValue(id); r.attempt > 1 {
+			r.callStartTime = getEarlierTime(startTime, r.callStartTime)
+		}
+		c.failed.setValue(id, r.callStartTime, minFailedCallCount)
+	}
+}
+
+// backdateRepetition makes r begin with the earliest attempt that any gateway remembers.
+func (r *request) backdateRepetition() error {
+	call := r.getHandle().BeginCall()
+	for _, attempt := range call.FetchClientWrites(r.ctx, r.getCallID()) {
+		r.callStartTime = getEarlierTime(attempt.StartTime, r.callStartTime)
+	}
+	if !r.callStartTime.Before(r.startTime) {
+		return nil
+	}
+	begun, err := call.BackdateWrite(r.ctx, r.key, r.callStartTime)
+	if err == nil {
+		r.allocation = (*client.Allocation)(begun)
+	}
+	return err
 }
 
 // serveFromCallStart serves a write with the base version of its whole call.
@@ -65,12 +104,10 @@ func (h *handler) serveFromCallStart(r *request, route *route) error {
 		}
 		r.allocation, r.isStartUncertain = (*client.Allocation)(begun), true
 	}
-	if startTime := h.failedCalls.findStartTime(r); startTime.Before(r.startTime) {
-		begun, err := r.getHandle().BeginCall().BackdateWrite(r.ctx, r.key, startTime)
-		if err != nil {
+	if r.attempt > 1 && !r.requestID.IsZero() && !r.hasParameter("uploadId") {
+		if err := r.backdateRepetition(); err != nil {
 			return err
 		}
-		r.allocation = (*client.Allocation)(begun)
 	}
 	// The other calls send no content, or have the start of their multipart upload.
 	if r.requestID.IsZero() || (route.name != "PutObject" && route.name != "CopyObject") {

@@ -104,29 +104,53 @@ func testProxysCopyOfARepetitionHasNoConflict(f *fixture) {
 	f.asAttempt(2).mustPut("file", makeData(2))
 }
 
-func testRepetitionBeginsWithARefusedAttempt(f *fixture) {
+// refuseFirstAttempt sends it to the gateway of f.
+func (f *fixture) refuseFirstAttempt(key string) {
 	damaged := s3.PutObjectInput{ContentMD5: aws.String("1B2M2Y8AsgTpgAmY7PhCfg==")}
-	for _, key := range []string{"unchanged", "saved"} {
-		f.mustPut(key, makeData(1))
-		_, err := f.withSecondGateway().asAttempt(1).put(key, makeData(2), damaged)
-		f.requireError(err, http.StatusBadRequest, "BadDigest")
+	_, err := f.asAttempt(1).put(key, makeData(2), damaged)
+	f.requireError(err, http.StatusBadRequest, "BadDigest")
+}
+
+func testRepetitionBeginsWithARefusedAttempt(f *fixture) {
+	for prefix, refusing := range map[string]*fixture{"other-gateway/": f, "same-gateway/": f.withSecondGateway()} {
+		for _, name := range []string{"unchanged", "saved", "deleted"} {
+			f.mustPut(prefix+name, makeData(1))
+			refusing.refuseFirstAttempt(prefix + name)
+		}
+		time.Sleep(overlapMargin)
+		f.mustPut(prefix+"saved", makeData(3))
+		require.NoError(f, f.deleteKey(prefix+"deleted"))
+		f.asAttempt(2).mustPut(prefix+"unchanged", makeData(2))
+		for _, name := range []string{"saved", "deleted"} {
+			_, err := f.asAttempt(2).put(prefix+name, makeData(2), s3.PutObjectInput{})
+			f.requireError(err, http.StatusConflict, "OperationAborted")
+		}
+		f.requireContent(prefix+"saved", makeData(3))
+		f.requireAbsent(prefix + "deleted")
 	}
+}
+
+// The attempt has left no mark yet, and a mark would not show the deletion.
+func testRepetitionBeginsWithARunningAttempt(f *fixture) {
+	f.mustPut("file", makeData(1))
+	defer f.asAttempt(1).beginStalledPut("file")()
 	time.Sleep(overlapMargin)
-	f.mustPut("saved", makeData(3))
-	f.asAttempt(2).mustPut("unchanged", makeData(2))
-	_, err := f.asAttempt(2).put("saved", makeData(2), s3.PutObjectInput{})
+	require.NoError(f, f.deleteKey("file"))
+	_, err := f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
 	f.requireError(err, http.StatusConflict, "OperationAborted")
-	f.requireContent("saved", makeData(3))
 }
 
 // A restart ends the members' logs at once. In a busy bucket they end after 4 s.
 func TestRepetitionOutlastsTheLogsOfTheMembers(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
-	f.mustPut("file", makeData(1))
-	damaged := s3.PutObjectInput{ContentMD5: aws.String("1B2M2Y8AsgTpgAmY7PhCfg==")}
-	_, err := f.withSecondGateway().asAttempt(1).put("file", makeData(2), damaged)
-	f.requireError(err, http.StatusBadRequest, "BadDigest")
+	for _, key := range []string{"unchanged", "saved"} {
+		f.mustPut(key, makeData(1))
+		f.refuseFirstAttempt(key)
+	}
+	// The estimate by the members' clocks is late by a round trip.
+	time.Sleep(2 * time.Second)
+	f.mustPut("saved", makeData(3))
 	var nodes []string
 	for index := range 10 {
 		nodes = append(nodes, fmt.Sprint("node-", index))
@@ -136,21 +160,37 @@ func TestRepetitionOutlastsTheLogsOfTheMembers(t *testing.T) {
 	attempt := 1
 	require.Eventually(t, func() bool {
 		attempt++
-		_, err := f.asAttempt(attempt).put("file", makeData(2), s3.PutObjectInput{})
+		_, err := f.asAttempt(attempt).put("unchanged", makeData(2), s3.PutObjectInput{})
 		return err == nil
 	}, clustertest.ConvergenceTimeout, 100*time.Millisecond)
+	_, err := f.asAttempt(2).put("saved", makeData(2), s3.PutObjectInput{})
+	require.Error(t, err)
+	f.requireContent("saved", makeData(3))
 }
 
-func TestKnownBugRepetitionOfARefusalAtAnotherGatewayBeginsAnew(t *testing.T) {
+func TestGatewayWithFewRequests(t *testing.T) {
 	t.Parallel()
-	options := clustertest.Options{Gateways: 2, Controllers: 1, Environment: []string{"OSTRAKA_MAX_REQUESTS=2"}}
-	f := newFixture(t, clustertest.Start(t, options), "film")
-	finish := f.sendWithoutLastByte(f.newFFmpegRequest("file", makeData(3)))
+	// A bucket has half of the requests.
+	options := clustertest.Options{Gateways: 2, Controllers: 1, Environment: []string{"OSTRAKA_MAX_REQUESTS=6"}}
+	cluster := clustertest.Start(t, options)
+	t.Run("refused-attempt", func(t *testing.T) { testRepetitionBeginsWithASlowDown(newFixture(t, cluster, "refused-attempt")) })
+	t.Run("superseded-frames", func(t *testing.T) { testSupersededFramesLeaveTheirShare(newFixture(t, cluster, "superseded-frames")) })
+}
+
+func testRepetitionBeginsWithASlowDown(f *fixture) {
+	var finishes []func() int
+	for _, key := range []string{"file", "second", "third"} {
+		finishes = append(finishes, f.sendWithoutLastByte(f.newFFmpegRequest(key, makeData(3))))
+	}
 	_, err := f.asAttempt(1).put("file", makeData(2), s3.PutObjectInput{})
 	f.requireError(err, http.StatusServiceUnavailable, "SlowDown")
-	require.Equal(t, http.StatusOK, finish())
-	f.asAttempt(2).mustPut("file", makeData(2))
-	t.Skip("known bug: only the gateway that has refused an attempt knows when its call began")
+	time.Sleep(overlapMargin)
+	for _, finish := range finishes {
+		require.Equal(f, http.StatusOK, finish())
+	}
+	_, err = f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusConflict, "OperationAborted")
+	f.requireContent("file", makeData(3))
 }
 
 // The kernel has the same bytes and the same arrival time as for a request that was sent at once, after the save.

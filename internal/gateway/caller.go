@@ -75,7 +75,9 @@ func (r *request) describeCaller() (engine.Caller, error) {
 		r.startMarkTimer.Stop()
 	}
 	hasLeft := time.Since(r.startTime) > minAbandonedAge && r.HasPeerClosed()
-	return engine.Caller{RequestID: r.requestID, Attempt: r.attempt, ReusableAt: r.findReuseTime(), HasLeft: hasLeft}, r.checkCaller()
+	return engine.Caller{
+		RequestID: r.requestID, Attempt: r.attempt, HasLeft: hasLeft, ReplaceReusedID: r.replaceReusedID, FindPredecessor: r.findPredecessor,
+	}, r.checkCaller()
 }
 
 // checkWaitingCaller also requires that the client has not closed the connection.

@@ -58,6 +58,9 @@ func (h *handler) openCopySource(r *request) (source copySource, err error) {
 	if source, err = parseCopySource(r.Header.Get(copySourceHeader)); err == nil {
 		source.allocation, err = h.openBucket(r, source.bucket, api.AccessRead)
 	}
+	if err == nil {
+		r.copySource = &source
+	}
 	return source, err
 }
 

@@ -9,8 +9,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/limiter"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
@@ -25,7 +27,8 @@ type handler struct {
 	store       *client.Client
 	signingKeys signingKeyCache
 	ffmpegPuts  putSequences
-	failedCalls failedCalls
+	openCalls   openCalls
+	answers     answeredCalls
 	// domains and readOnlyClients are those of Config.
 	domains, readOnlyClients []string
 	// ownHosts are the configured host names that include no bucket.
@@ -43,6 +46,7 @@ func newHandler(e *engine.Engine, config *Config, measured *metrics) *handler {
 		control: e.GetControl(), engine: e, store: (*client.Client)(e), readOnlyClients: config.ReadOnlyClients,
 		domains: config.Domains, ownHosts: listOwnHosts(config), logger: config.Logger, failures: newFailureLog(config.Logger), metrics: measured,
 		admission:       measured.admission,
+		openCalls:       openCalls{running: map[cluster.UniqueID]time.Time{}},
 		requestLimiter:  limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
 		deletionLimiter: limiter.NewLimiter[string](maxConcurrentDeletions),
 	}
@@ -63,8 +67,12 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 	if r.isWrite() {
 		r.attempt = parseAttempt(r.Header.Get(attemptHeader))
 	}
-	if err := h.serveRequest(r); err != nil {
-		h.failedCalls.recordFailure(r)
+	err := h.serveRequest(r)
+	if !r.requestID.IsZero() {
+		h.openCalls.endAttempt(r, err != nil)
+		h.answers.recordAnswer(r, err)
+	}
+	if err != nil {
 		err = r.refineUnavailability(err)
 		failure := r.refineDenial(convertError(err))
 		isServerError := failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented
@@ -96,7 +104,12 @@ func (h *handler) serveRequest(r *request) error {
 	case readBucket:
 		err = h.authorizeBucket(r, api.AccessRead)
 	case writeBucket:
-		r.requestID = r.deriveRequestID()
+		if r.requestID = r.deriveRequestID(); !r.requestID.IsZero() {
+			h.openCalls.beginAttempt(r)
+			if r.attempt == 1 && r.mayReuseID() {
+				r.replaceReusedID = h.answers.newIDReplacer(r)
+			}
+		}
 		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), h.refuseDefectiveWriter(r))
 	case administer:
 		if !r.accessKey.Admin {
@@ -136,6 +149,14 @@ func (h *handler) openBucket(r *request, bucket string, access api.Access) (*cli
 		return nil, newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, bucket)
 	}
 	return (*client.Allocation)(handle), err
+}
+
+// findClientWrite is the engine.ClientWriteFinder for the start of a call, its answer, or a sequence of PUTs.
+func (h *handler) findClientWrite(id cluster.UniqueID) engine.ClientWrite {
+	if startTime := cmp.Or(h.openCalls.findStartTime(id), h.answers.findLocalAnswer(id)); !startTime.IsZero() {
+		return engine.ClientWrite{StartTime: startTime}
+	}
+	return h.ffmpegPuts.findLastWrite(id)
 }
 
 func (h *handler) logFailure(r *request, err error) {

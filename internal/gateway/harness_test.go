@@ -61,6 +61,9 @@ func TestS3(t *testing.T) {
 		{"gradual-arrival", testGradualArrivalInAPauseReplacesNoSave}, {"hidden-attributes", testMetadataCopyKeepsHiddenAttributes},
 		{"reused-invocation", testReusedInvocationIDBeginsANewCall}, {"duplicated-refusal", testRefusalHoldsForAProxysCopy},
 		{"overtaken-attempt", testOvertakenAttemptOfCppIsNotApplied}, {"copied-repetition", testProxysCopyOfARepetitionHasNoConflict},
+		{"running-attempt", testRepetitionBeginsWithARunningAttempt}, {"ambiguous-result", testRepetitionOfCppSucceedsOnlyIfItsEffectHolds},
+		{"balanced-frames", testFFmpegFramesAreOrderedAcrossGateways}, {"balanced-conflict", testFFmpegFrameOfAnotherGatewayHidesNoConflict},
+		{"copied-attempt", testProxysCopyOfCppDeletesNoLaterSave},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

@@ -2,11 +2,13 @@ package gateway_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
@@ -31,11 +33,6 @@ func testReusedInvocationIDBeginsANewCall(f *fixture) {
 		f.requireContent("report", makeData(size))
 		f.requireAbsent("draft")
 	}
-	// A repetition still gets the recorded result.
-	job.mustPut("file", makeData(1))
-	f.mustPut("file", makeData(2))
-	f.asForkedCpp(2).mustPut("file", makeData(1))
-	f.requireContent("file", makeData(2))
 }
 
 func testOvertakenAttemptOfCppIsNotApplied(f *fixture) {
@@ -46,19 +43,77 @@ func testOvertakenAttemptOfCppIsNotApplied(f *fixture) {
 		require.NoError(f, f.asForkedCpp(2).deleteKey("file"))
 		f.mustPut("file", makeData(2))
 	})
-	f.requireError(delayed.deleteKey("file"), http.StatusConflict, "OperationAborted")
+	f.requireError(delayed.deleteKey("file"), http.StatusInternalServerError, "InternalError")
 	f.requireContent("file", makeData(2))
 }
 
-func TestKnownBugRepetitionWithAReusedInvocationIDIsNotApplied(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
-	require.NoError(t, f.asForkedCpp(1).deleteKey("file"))
-	f.mustPut("file", makeData(1))
-	// The first attempt of another process's call has reached no member.
-	require.NoError(t, f.asForkedCpp(2).deleteKey("file"))
-	f.requireContent("file", makeData(1))
-	t.Skip("known bug: a repetition gets the result of an earlier call with its invocation ID")
+// Each repetition may be that of another process's call, whose first attempt has reached no gateway.
+func testRepetitionOfCppSucceedsOnlyIfItsEffectHolds(f *fixture) {
+	copyInput := &s3.CopyObjectInput{Bucket: f.bucket, Key: aws.String("copy"), CopySource: aws.String(*f.bucket + "/source")}
+	deletions := &types.Delete{Objects: []types.ObjectIdentifier{{Key: aws.String("listed")}}}
+	f.mustPut("source", makeData(1))
+	for changedKey, sendWrite := range map[string]func(job *fixture) error{
+		"deleted": func(job *fixture) error { return job.deleteKey("deleted") },
+		"listed": func(job *fixture) error {
+			_, err := job.s3.DeleteObjects(f.ctx, &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: deletions})
+			return err
+		},
+		"put": func(job *fixture) error {
+			_, err := job.put("put", makeData(1), s3.PutObjectInput{Metadata: map[string]string{"shot": "7"}})
+			return err
+		},
+		"source": func(job *fixture) error {
+			_, err := job.s3.CopyObject(f.ctx, copyInput)
+			return err
+		},
+	} {
+		require.NoError(f, sendWrite(f.asForkedCpp(1)), changedKey)
+		require.NoError(f, sendWrite(f.asForkedCpp(2)), changedKey)
+		f.mustPut(changedKey, makeData(2))
+		f.requireError(sendWrite(f.asForkedCpp(2)), http.StatusInternalServerError, "InternalError")
+		f.requireContent(changedKey, makeData(2))
+	}
+
+	// The first attempt of the second call is applied without its ID, and its response is lost.
+	f.asForkedCpp(1).mustPut("file", makeData(1))
+	etag := f.asForkedCpp(1).mustPut("file", makeData(2))
+	require.Equal(f, etag, f.asForkedCpp(2).mustPut("file", makeData(2)))
+	_, err := f.asForkedCpp(2).put("file", makeData(2), s3.PutObjectInput{Metadata: map[string]string{"shot": "8"}})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+}
+
+// asRecordedCpp is asForkedCpp(1), and stores each request in last.
+func (f *fixture) asRecordedCpp(last **http.Request) *fixture {
+	return f.asAttempt(1).withChangedRequests(func(r *http.Request) {
+		r.Header.Set("User-Agent", cppUserAgent)
+		*last = r
+	})
+}
+
+// sendCopy sends the signed request to the second gateway, as a proxy does after a lost response.
+func (f *fixture) sendCopy(request *http.Request) (status int) {
+	copied := request.Clone(f.ctx)
+	copied.Host, copied.URL.Host = request.URL.Host, strings.TrimPrefix(f.cluster.GetManifest().S3Endpoints[1], "http://")
+	response, err := http.DefaultClient.Do(copied)
+	require.NoError(f, err)
+	require.NoError(f, response.Body.Close())
+	return response.StatusCode
+}
+
+func testProxysCopyOfCppDeletesNoLaterSave(f *fixture) {
+	var request *http.Request
+	job := f.asRecordedCpp(&request)
+	for name, loseResponse := range map[string]func(){
+		"killed":  func() { f.cluster.Kill("gateway-0"); f.cluster.Start("gateway-0") },
+		"delayed": func() { time.Sleep(2 * time.Second) },
+	} {
+		f.mustPut(name, makeData(1))
+		require.NoError(f, job.deleteKey(name))
+		f.withSecondGateway().mustPut(name, makeData(2))
+		loseResponse()
+		require.Equal(f, http.StatusInternalServerError, f.sendCopy(request), name)
+		f.requireContent(name, makeData(2))
+	}
 }
 
 // A proxy has sent one attempt to two gateways, of which the first handles it last.
@@ -82,4 +137,18 @@ func testRefusalHoldsForAProxysCopy(f *fixture) {
 	_, err = sender.put("claim", makeData(1), claim)
 	require.Error(f, err)
 	f.requireAbsent("claim")
+}
+
+// Another process's call within the same second has the same bytes, and must be applied.
+func TestKnownBugPromptCopyOfAnAnsweredCppAttemptIsANewWrite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	var request *http.Request
+	require.NoError(t, f.asRecordedCpp(&request).deleteKey("file"))
+	f.mustPut("file", makeData(1))
+	if f.sendCopy(request) != http.StatusNoContent {
+		t.Skip("the copy has arrived too late to show the bug")
+	}
+	f.requireAbsent("file")
+	t.Skip("known bug: a proxy's copy within 2 s of a running gateway's answer is taken for the call of a forked process")
 }

@@ -5,13 +5,12 @@ import (
 	"bytes"
 	"net"
 	"net/http"
-	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/testing/clustertest"
+	"github.com/picoleta/ostraka/client"
 )
 
 func (f *fixture) newFFmpegRequest(key string, content []byte) *http.Request {
@@ -99,14 +98,53 @@ func testFFmpegPutsOfTwoMachinesConflict(f *fixture) {
 	require.Equal(f, http.StatusConflict, finishes[1]())
 }
 
-func TestKnownBugFFmpegFramesAtTwoGatewaysConflict(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+func testFFmpegFramesAreOrderedAcrossGateways(f *fixture) {
+	allocation := f.cluster.NewClient().Allocation(*f.bucket)
+	for _, isLastWriterWins := range []bool{false, true} {
+		require.NoError(f, allocation.UpdateSettings(f.ctx, client.SettingsUpdate{LastWriterWins: &isLastWriterWins}))
+		for _, size := range []int{1, 1 << 20} {
+			for _, isOvertaken := range []bool{false, true} {
+				finishFirst := f.sendWithoutLastByte(f.newFFmpegRequest("frame", makeData(size)))
+				finishLast := f.sendWithoutLastByte(f.withSecondGateway().newFFmpegRequest("frame", makeData(size+1)))
+				if isOvertaken {
+					require.Equal(f, http.StatusOK, finishLast())
+					require.Equal(f, http.StatusConflict, finishFirst())
+				} else {
+					require.Equal(f, http.StatusOK, finishFirst())
+					require.Equal(f, http.StatusOK, finishLast())
+				}
+				f.requireContent("frame", makeData(size+1))
+			}
+		}
+	}
+}
+
+func testFFmpegFrameOfAnotherGatewayHidesNoConflict(f *fixture) {
+	allocation := f.cluster.NewClient().Allocation(*f.bucket)
+	for isLastWriterWins, expectedStatus := range map[bool]int{false: http.StatusConflict, true: http.StatusOK} {
+		require.NoError(f, allocation.UpdateSettings(f.ctx, client.SettingsUpdate{LastWriterWins: &isLastWriterWins}))
+		finishFirst := f.sendWithoutLastByte(f.newFFmpegRequest("frame", makeData(1)))
+		finishLast := f.sendWithoutLastByte(f.withSecondGateway().newFFmpegRequest("frame", makeData(2)))
+		require.Equal(f, http.StatusOK, finishFirst())
+		time.Sleep(overlapMargin)
+		f.mustPut("frame", makeData(3))
+		require.Equal(f, expectedStatus, finishLast())
+	}
+}
+
+// Each frame waits for the first, which lacks its last byte, until the next one supersedes it.
+func testSupersededFramesLeaveTheirShare(f *fixture) {
+	const frameCount = 10
 	finishFirst := f.sendWithoutLastByte(f.newFFmpegRequest("frame", makeData(1)))
-	finishLast := f.sendWithoutLastByte(f.withSecondGateway().newFFmpegRequest("frame", makeData(2)))
-	require.Equal(t, http.StatusOK, finishFirst())
-	require.Equal(t, http.StatusConflict, finishLast())
-	t.Skip("known bug: only one gateway orders the PUTs of a machine, so the last frame is refused")
+	getStatus := f.sendAsFFmpeg("frame", makeData(2))
+	for size := 3; size <= frameCount; size++ {
+		getNextStatus := f.sendAsFFmpeg("frame", makeData(size))
+		require.Equal(f, http.StatusConflict, getStatus())
+		getStatus = getNextStatus
+	}
+	require.Equal(f, http.StatusOK, finishFirst())
+	require.Equal(f, http.StatusOK, getStatus())
+	f.requireContent("frame", makeData(frameCount))
 }
 
 func testFFmpegPutsConflictOnlyWithOtherWriters(f *fixture) {

@@ -10,12 +10,10 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/engine"
-	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 // An SDK repeats a call after a lost response, possibly at another gateway, and reports only the last answer.
@@ -24,7 +22,6 @@ const (
 	invocationHeader = "amz-sdk-invocation-id"
 	// attemptHeader has the form "attempt=2; max=3".
 	attemptHeader = "amz-sdk-request"
-	cppUserAgent  = "aws-sdk-cpp"
 )
 
 var errReusedInvocation = &apiError{
@@ -38,31 +35,17 @@ func (r *request) deriveRequestID() cluster.UniqueID {
 	if invocation == "" || r.hasParameter("uploads") {
 		return cluster.UniqueID{}
 	}
+	return hashFields(
+		invocation, r.accessKey.ID, r.Method, r.getParameter("uploadId"), r.getParameter("partNumber"), r.Header.Get(copySourceHeader))
+}
+
+func hashFields(fields ...string) cluster.UniqueID {
 	input := make([]byte, 0, 256)
-	for _, field := range [...]string{
-		invocation, r.accessKey.ID, r.Method, r.getParameter("uploadId"), r.getParameter("partNumber"), r.Header.Get(copySourceHeader),
-	} {
+	for _, field := range fields {
 		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
 	}
 	sum := sha256.Sum256(input)
 	return cluster.ParseUniqueKey(sum[:cluster.UniqueKeyLength])
-}
-
-// mayReuseID reports whether a result that is recorded for this first attempt may be another call's. The SDK for C++ draws its IDs
-// from a pseudorandom generator, which each forked process copies. The ID of a multipart upload is unique.
-func (r *request) mayReuseID() bool {
-	return r.attempt == 1 && strings.Contains(r.Header.Get("user-agent"), cppUserAgent) && !r.hasParameter("uploadId")
-}
-
-// findReuseTime returns engine.Caller.ReusableAt.
-func (r *request) findReuseTime() time.Time {
-	// A signature's time is rounded down to a second, and the SDK repeats an unanswered attempt after 3 s.
-	const margin = 2 * time.Second
-	if !r.mayReuseID() {
-		return time.Time{}
-	}
-	signedTime, _ := time.Parse(sigv4.TimestampLayout, r.timestamp) // The authentication has parsed it.
-	return signedTime.Add(margin)
 }
 
 // parseAttempt returns 1 for a first attempt, and if text does not tell.
@@ -85,9 +68,18 @@ func (h *handler) serveWrite(r *request, route *route) error {
 	return err
 }
 
-// settleAttempts returns the result of the whole call for key, given that of this attempt. A refusal may be the effect
-// of an earlier attempt, as if that has ended the upload or filled the quota, and an earlier attempt may still be on its way.
+// settleAttempts returns the result of the whole call for key, given that of this attempt.
 func (r *request) settleAttempts(key string, err error) error {
+	err = r.settleRefusal(key, err)
+	if recorded, isApplied := errors.AsType[*engine.AlreadyAppliedError](err); isApplied && r.mayReuseID() {
+		return r.verifyRecordedResult(key, recorded)
+	}
+	return err
+}
+
+// settleRefusal ends the other attempts before err is final. A refusal may be the effect of an earlier attempt,
+// as if that has ended the upload or filled the quota, and an earlier attempt may still be on its way.
+func (r *request) settleRefusal(key string, err error) error {
 	if err == nil || r.requestID.IsZero() || checkKey(key) != nil {
 		return err
 	}

@@ -48,10 +48,17 @@ type request struct {
 	// attempt is 0 for a read. requestID is zero unless the write is one with the other attempts of its call.
 	attempt   uint32
 	requestID cluster.UniqueID
+	// callStartTime is that of the earliest known attempt with requestID.
+	callStartTime time.Time
+	// replaceReusedID and findPredecessor are those of engine.Caller.
+	replaceReusedID func(id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool)
+	findPredecessor func(id cluster.AllocationID, base uint64) (uint64, error)
 	// isStartUncertain is set if the write's base version allows for UncertainPeriod.
 	isStartUncertain bool
 	// startMarkTimer runs from the start of a first attempt with content until its commit. It is nil for other requests.
 	startMarkTimer *time.Timer
+	// copySource is nil unless the request is a copy whose source bucket it may read.
+	copySource *copySource
 	// verifiedBody is nil until the body has passed its checks.
 	verifiedBody *payload
 }

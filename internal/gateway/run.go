@@ -132,7 +132,10 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	group, ctx := errgroup.WithContext(ctx)
 	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.
 	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
-	group.Go(func() error { return store.ServeForwardedWrites(forwardContext, forwardListener) })
+	s3Handler := newHandler(store, config, measured)
+	group.Go(func() error {
+		return store.ServeForwardedWrites(forwardContext, forwardListener, s3Handler.findClientWrite)
+	})
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():
@@ -145,7 +148,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 		defer stopForwarding()
 		// Until the gateway is ready, a refused connection sends S3 clients to another one.
 		controlClient.PrefetchAll(ctx)
-		return serveS3(ctx, config, newHandler(store, config, measured))
+		return serveS3(ctx, config, s3Handler)
 	})
 	return errors.Join(group.Wait(), store.Close())
 }

@@ -302,6 +302,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The deletion of a lost allocation ignored its locked snapshots](lost-allocation-ignored-locks.md)
 - [An empty controller filled its own filesystem](new-raft-log-space.md)
 - [A repeated overwrite was refused in a busy bucket](repetition-outlasted-logs.md)
+- [The repetition of a refused write replaced a save](repetition-at-another-gateway.md)
+- [ffmpeg's frames conflicted at two gateways, or filled their bucket's share](ffmpeg-frames-at-two-gateways.md)
+- [A request of the SDK for C++ got another call's result, or was applied twice](proxy-repeated-cpp-attempt.md)
 - [A repeated `put -r` restored files that were deleted after its interruption](repeated-put-restored-deleted-file.md)
 - [A working copy took an equal MD5 for equal content](working-copy-trusted-md5.md)
 - [A delayed first attempt of pyarrow was applied after its repetition](overtaken-attempt-applied-twice.md)
@@ -322,7 +325,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A drained node's data does not fit on the others: they fill, and saves fail](open-operator-drain-fills-nodes-and-fails-saves.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
 - Open: [`put` of a large file is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
-- Open: [`ffmpeg -update 1` sends frames milliseconds apart through an HTTP proxy: the proxy reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
+- Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
 - Open: [The files of a lost data group are deleted: the status stays `degraded`](open-spread-lost-data-group-stays-degraded.md)

@@ -20,5 +20,5 @@ Nothing else depends on a connection's identity: the peer's address is otherwise
 
 **Cost.** None measured.
 
-**Open.** Frames that reach different gateways still conflict (`TestKnownBugFFmpegFramesAtTwoGatewaysConflict`). Ordering them needs either the gateways' wall clocks, or one gateway to which the others forward the body. Neither was tried.
+**Left open.** Frames that reached different gateways conflicted until [a later fix](ffmpeg-frames-at-two-gateways.md).
 A pool can itself reorder frames that are milliseconds apart. Machines behind one NAT address with one key still share a sequence.

@@ -18,4 +18,4 @@ Found by an independent test of the clients, by a model.
 
 **Cost.** Such a write takes two commits. A proxy's copy of that SDK's first attempt is a second write, as for clients without an ID.
 
-**Open.** If the first attempt of such a call fails, its repetition gets the other call's result (`TestKnownBugRepetitionWithAReusedInvocationIDIsNotApplied`). Its bytes equal those of a true repetition, so only a refusal of both would be safe.
+**Left open.** If the first attempt of such a call failed, its repetition got the other call's result. [A later fix](proxy-repeated-cpp-attempt.md) covers that and the proxy's copy.

@@ -21,6 +21,5 @@ The start mark has a version by which the call had begun. A read after it finds 
 
 **Cost.** An upload of over a second adds one version, and a repeated PutObject or CopyObject adds three and a read.
 
-**Open.** An overloaded gateway leaves no mark for an attempt that it refuses (`TestKnownBugRepetitionOfARefusalAtAnotherGatewayBeginsAnew`), because a commit for each refusal would add to the overload.
-Its own memory of that attempt ends with the members' logs ([why](repetition-outlasted-logs.md)).
-A gateway that dies in an attempt's first second leaves none either; no other process has seen that attempt. A deletion before the start mark gives no conflict.
+**Left open.** An overloaded gateway leaves no mark for an attempt that it refuses, and a deletion before the start mark gives no conflict. [A later fix](repetition-at-another-gateway.md) covers both.
+A gateway that dies in an attempt's first second leaves no mark either; no other process has seen that attempt.

@@ -10,4 +10,4 @@ Found by an independent test of the fix, by a model.
 
 **Test.** `TestRepetitionOutlastsTheLogsOfTheMembers`.
 
-**Cost.** One read for each repetition at the same gateway. Without marks, a call that outlasts the logs begins anew, as all repetitions did before.
+**Cost.** One read for each repetition at the same gateway. Without marks, a call that outlasts the logs began anew, until [a later fix](repetition-at-another-gateway.md).

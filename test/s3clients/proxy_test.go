@@ -28,15 +28,12 @@ func (w metadataCaseWriter) WriteHeader(status int) {
 }
 
 // startLoadBalancer returns the endpoint of a reverse proxy that pools its connections, and uses the gateways in turn.
-// As docs/s3.md asks, ffmpeg stays with one gateway, and a closed connection does not cancel a complete request.
+// As docs/s3.md asks, a closed connection does not cancel a complete request.
 func startLoadBalancer(t *testing.T, gateways []string) (endpoint string) {
 	var requestCount atomic.Uint64
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true, ExpectContinueTimeout: time.Minute}
 	proxy := &httputil.ReverseProxy{Transport: transport, FlushInterval: -1, Rewrite: func(r *httputil.ProxyRequest) {
 		index := requestCount.Add(1) % uint64(len(gateways))
-		if strings.HasPrefix(r.In.UserAgent(), "Lavf/") {
-			index = 0
-		}
 		r.Out.URL.Scheme, r.Out.URL.Host, _ = strings.Cut(gateways[index], "://")
 		r.SetXForwarded()
 	}}

@@ -49,6 +49,8 @@ const (
 
 	KindWrite Kind = 64
 	KindProbe Kind = 65
+
+	KindFetchClientWrite Kind = 66
 )
 
 // messages is the table of all requests between processes. The row of an unknown kind is zero.
@@ -96,4 +98,7 @@ var messages = [math.MaxUint8 + 1]Message{
 
 	KindWrite: describe[WriteRequest, WriteReply]("write", ServiceHome, AccessWrite, CategoryForward),
 	KindProbe: describe[Probe, HomeState]("probe", ServiceHome, AccessAny, CategoryForward),
+
+	KindFetchClientWrite: describe[FetchClientWrite, FetchClientWriteReply]("fetch_client_write",
+		ServiceHome, AccessGateway, CategoryUnmeasured),
 }

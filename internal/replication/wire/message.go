@@ -47,6 +47,8 @@ const (
 	AccessNode
 	// AccessAny admits every authenticated peer.
 	AccessAny
+	// AccessGateway admits only the cluster's gateways, and only a gateway serves it.
+	AccessGateway
 )
 
 // LatencyCategory groups the foreground calls whose latencies are comparable.

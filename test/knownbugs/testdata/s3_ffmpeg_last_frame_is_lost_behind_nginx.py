@@ -1,4 +1,4 @@
-"""Behind nginx with the settings of docs/s3.md, ffmpeg -update 1 leaves an earlier frame as the object, and exits with 0 (S23).
+"""Behind nginx that buffers requests, ffmpeg -update 1 leaves an earlier frame as the object, and exits with 0 (S23).
 
 Steps: nginx has 4 workers, one gateway, ip_hash, X-Forwarded-For and proxy_ignore_client_abort on. ffmpeg writes 30 frames to one key, 40 times.
 Expected: each object is the last frame.

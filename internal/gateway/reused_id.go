@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
+)
+
+// The SDK for C++ draws its invocation IDs from a pseudorandom generator, which each forked process copies. So a recorded result
+// may be another call's. A first attempt is a new write if a gateway has answered that call. Any other request may be a repetition,
+// by the SDK or a proxy, and succeeds only if that makes no difference.
+
+const (
+	cppUserAgent = "aws-sdk-cpp"
+	// maxSendingDelay follows the time of a signature, which is rounded down to a second. The SDK repeats an unanswered attempt after 3 s.
+	maxSendingDelay = 2 * time.Second
+	// minAnswerCount times are always retained, two for each request.
+	minAnswerCount = 128 << 10
+)
+
+var errAmbiguousResult = fmt.Errorf("%w: a write with this %s was applied, but may be that of another process, "+
+	"and the key is no longer as this request asks", client.ErrOutcomeUnknown, invocationHeader)
+
+// mayReuseID reports whether another call may have had r.requestID. The ID of a multipart upload is unique.
+func (r *request) mayReuseID() bool {
+	return strings.Contains(r.Header.Get("user-agent"), cppUserAgent) && !r.hasParameter("uploadId")
+}
+
+// getAnswerIDs names the requests with the ID of r, and those among them that have its signature too.
+func (r *request) getAnswerIDs() (anyID, identicalID cluster.UniqueID) {
+	callID := string(r.getCallID().AppendKey(nil))
+	return hashFields(callID), hashFields(callID, r.timestamp, string(r.signature[:]))
+}
+
+// answeredCalls has the times at which this gateway gave final answers to requests with mayReuseID, by getAnswerIDs.
+type answeredCalls struct {
+	mutex sync.Mutex
+	times recentMap[cluster.UniqueID, time.Time]
+}
+
+func (c *answeredCalls) recordAnswer(r *request, err error) {
+	if !r.mayReuseID() || (err != nil && isRetryable(err)) || r.HasPeerClosed() {
+		return
+	}
+	anyID, identicalID := r.getAnswerIDs()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.times.setValue(anyID, time.Now(), minAnswerCount)
+	c.times.setValue(identicalID, time.Now(), minAnswerCount)
+}
+
+func (c *answeredCalls) findLocalAnswer(id cluster.UniqueID) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	answeredAt, _ := c.times.findValue(id)
+	return answeredAt
+}
+
+// findLastAnswer asks all gateways. It returns zero if none knows one.
+func (c *answeredCalls) findLastAnswer(r *request, id cluster.UniqueID) time.Time {
+	answeredAt := c.findLocalAnswer(id)
+	for _, write := range r.getHandle().BeginCall().FetchClientWrites(r.ctx, id) {
+		if write.StartTime.After(answeredAt) {
+			answeredAt = write.StartTime
+		}
+	}
+	return answeredAt
+}
+
+// newIDReplacer returns engine.Caller.ReplaceReusedID for a first attempt.
+func (c *answeredCalls) newIDReplacer(r *request) func(cluster.UniqueID, time.Time) (cluster.UniqueID, bool) {
+	anyID, identicalID := r.getAnswerIDs()
+	findAnyAnswer := sync.OnceValue(func() time.Time { return c.findLastAnswer(r, anyID) })
+	findIdenticalAnswer := sync.OnceValue(func() time.Time { return c.findLastAnswer(r, identicalID) })
+	signedTime, _ := time.Parse(sigv4.TimestampLayout, r.timestamp) // The authentication has parsed it.
+	return func(id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool) {
+		switch answeredAt := findIdenticalAnswer(); {
+		case recordedAt.After(signedTime.Add(maxSendingDelay)):
+			// A repetition may have overtaken this attempt.
+			return id, false
+		case !answeredAt.IsZero():
+			// Two calls have one signature only within a second. A later request is a proxy's copy.
+			return cluster.UniqueID{}, r.startTime.Sub(answeredAt) < maxSendingDelay
+		case id != r.requestID:
+			return id, false
+		default:
+			// A proxy's copy of this attempt gets the same new ID. An old result is another call's with any clock that may sign.
+			return identicalID, recordedAt.Before(signedTime.Add(-maxClockSkew)) || r.startTime.Sub(findAnyAnswer()) < 2*maxClockSkew
+		}
+	}
+}
+
+// verifyRecordedResult returns the *engine.AlreadyAppliedError of the current file if key is as r asks, and otherwise an unknown outcome.
+func (r *request) verifyRecordedResult(key string, recorded *engine.AlreadyAppliedError) error {
+	current, err := r.allocation.Stat(r.ctx, key)
+	isAbsent, isRequested := errors.Is(err, client.ErrNotFound), false
+	switch {
+	case r.Method != http.MethodPut && isAbsent:
+		return recorded
+	case r.Method == http.MethodPut && err == nil:
+		isRequested, err = r.isRequestedFile(&current, recorded)
+	}
+	switch {
+	case isRequested:
+		return &engine.AlreadyAppliedError{Version: current.Version, ETag: current.ETag, Time: current.ModTime}
+	case err == nil || errors.Is(err, client.ErrNotFound):
+		return errAmbiguousResult
+	default:
+		return markOutcomeUnknown(err)
+	}
+}
+
+// isRequestedFile reports whether current has the content and the headers that the PutObject or CopyObject r would store.
+func (r *request) isRequestedFile(current *client.FileInfo, recorded *engine.AlreadyAppliedError) (bool, error) {
+	attributes, _ := parseAttributes(r) // An invalid request matches only a file without attributes.
+	hasContent := r.verifiedBody != nil && hex.EncodeToString(r.verifiedBody.actualMD5) == current.ETag
+	if r.copySource != nil {
+		source, err := r.copySource.allocation.Stat(r.ctx, r.copySource.key)
+		if err != nil {
+			return false, err
+		}
+		// The copy of a multipart object from another bucket has a new ETag.
+		hasContent = source.ETag == current.ETag || (current.Version == recorded.Version && source.ModTime.Before(recorded.Time))
+		if r.Header.Get("x-amz-metadata-directive") != "REPLACE" {
+			attributes = selectHeaderAttributes(source.Attributes)
+		}
+	}
+	return hasContent && maps.Equal(attributes, selectHeaderAttributes(current.Attributes)), nil
+}
+
+func selectHeaderAttributes(attributes map[string]string) map[string]string {
+	selected := maps.Clone(attributes)
+	maps.DeleteFunc(selected, func(name, _ string) bool { return !isHeaderAttribute(name) })
+	return selected
+}

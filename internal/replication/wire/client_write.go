@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// FetchClientWrite asks another gateway about an earlier request of the same S3 client. Its sender tolerates a refusal.
+type FetchClientWrite struct {
+	// ID is a hash that names a call of an SDK, or a sequence of PUTs.
+	ID cluster.UniqueID
+}
+
+// GetKind implements Request.
+func (*FetchClientWrite) GetKind() Kind { return KindFetchClientWrite }
+
+// Code implements codec.Value.
+func (m *FetchClientWrite) Code(c *codec.Codec) { m.ID.Code(c) }
+
+// FetchClientWriteReply answers FetchClientWrite.
+type FetchClientWriteReply struct {
+	// StartTime is when the write began, in Unix nanoseconds, or 0 if the gateway knows none. Age is the time since.
+	StartTime int64
+	Age       time.Duration
+	// Allocation and Version are zero unless the write was applied.
+	Allocation cluster.AllocationID
+	Version    uint64
+	// IsCommitting means that the members may have applied a later write of the sequence.
+	IsCommitting bool
+}
+
+// Code implements codec.Value.
+func (r *FetchClientWriteReply) Code(c *codec.Codec) {
+	codec.Int(c, &r.StartTime)
+	codec.Int(c, &r.Age)
+	r.Allocation.Code(c)
+	codec.Uint(c, &r.Version)
+	c.Bool(&r.IsCommitting)
+}
