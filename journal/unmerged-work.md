@@ -48,12 +48,11 @@ The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 
 | An open missed an append or a replaced link; another process's save advanced a base; a revoked first admin key created a key; a creation on too few members; a false conflict in a recovery; the first write to a paused home | Known bugs of the release too. See [the index](bugs/README.md) |
 | A working copy takes an equal MD5 for equal content | [Fixed](bugs/working-copy-trusted-md5.md) |
 | rclone deletes a later save; a repeated revocation is "not found"; `watch` from before a grant waits; nearly full members stall deletions; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
+| A repetition in a recreated bucket; superseded frames of ffmpeg; a pipelined request; a trashed file with another hard link; merged working copies | Each showed. The [frames](bugs/ffmpeg-frames-at-two-gateways.md) and [the others](bugs/leads-clients.md) are fixed, except for one kind of merge |
 | Bugs of the mirror, roles, the audit log, pins, relocation, gaps and the purge | Main lacks those features |
 
 These have **not been checked on main** yet. Most have a `TestKnownBug` test or a paragraph in that commit:
 
-- S3: a repetition reaches a recreated bucket; superseded frames of ffmpeg fill their bucket's share; a pipelined request begins late.
-- Working copies: a late write to a trashed file with another hard link; two copies merged by `rsync --update`.
 - The mount: a `chmod` made an overlapping open stale; disjoint locked ranges conflict; a cached read under a lock gives a false conflict; a direct read misses appends.
 - The controllers: an adoption is undone by a restore; a backup of empty controllers admits no node; a later recovery renames the remaining claimant; a revoked key pauses repair (its script's setup failed on main); a deleted allocation is listed again, and a drain is undone, after a restore.
 - Nodes: a lost file's timeout does not restart; a full member cannot store a deleted allocation's last records; an unsealed pack is logged as damaged; a data group needs the controllers for an unknown key.

@@ -244,6 +244,7 @@ func checkDryRuns(p *copyPair) {
 	p.get(0, p.second+"/absent", "--dry-run")
 	require.Equal(p, before, describeTree(p.T, p.second))
 	require.Contains(p, p.runCommand(0, "restore", p.remote, original, "--dry-run").Stdout, "would restore tree/b\nwould delete tree/new\n")
+	require.Contains(p, p.runCommand(exitUsage, "restore", p.remote, "--to-version=0", "--dry-run").Stderr, "would only delete")
 	previewed := runTransfer(p.cluster, "restore", p.remote, original, "--dry-run")
 	require.Equal(p, version, p.getVersion())
 	require.Equal(p, previewed.Files, runTransfer(p.cluster, "restore", p.remote, original).Files)

@@ -74,11 +74,12 @@ func runPut(command *cobra.Command, allocation *client.Allocation, local, path s
 	options.BeginFile = func(content io.Reader, isStream bool) func() {
 		limitStreamMemory()
 		enlargePipe(content)
+		if !isStream {
+			return func() {} // No signal can truncate a file, so BeginTree has deferred them.
+		}
 		stopHandlers = makeSignalsFatal()
 		return func() {
-			if isStream {
-				time.Sleep(producerSignalDelay) // A supervisor signals the processes of a pipeline one by one.
-			}
+			time.Sleep(producerSignalDelay) // A supervisor signals the processes of a pipeline one by one.
 			stopHandlers()
 			// Until now, a signal ends the process, and nothing is stored. The context of the put stays live, so the commit gets an outcome.
 			deferSignals(command)

@@ -75,9 +75,6 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 	if err := r.findDeletedDirectory(ctx); err != nil {
 		return err
 	}
-	if r.isDryRun {
-		return r.printChanges(command)
-	}
 	// Undoing the creation of one file is an ordinary use. Version 0 is what any time before the allocation's first write selects.
 	isOrdinary := r.hasExisted || (r.isFile && r.version > 0)
 	if isOrdinary && !r.isFile && !r.isForced {
@@ -90,6 +87,9 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 	if !isOrdinary && !r.isForced {
 		return newUsageError("%s had no file at version %d, so the restore would only delete; "+
 			"--force does that, and 'ostraka log' shows the versions", remote, r.version)
+	}
+	if r.isDryRun {
+		return r.printChanges(command)
 	}
 	result, err := r.commitRestore(ctx)
 	if err != nil {
@@ -224,12 +224,30 @@ func (r *restoreRequest) printChanges(command *cobra.Command) error {
 	for path := range current {
 		changes = append(changes, apply.Change{Action: apply.DeleteAction, Path: path})
 	}
+	if err := r.checkChanges(command.Context(), len(changes)); err != nil {
+		return err
+	}
 	slices.SortFunc(changes, func(a, b apply.Change) int { return strings.Compare(a.Path, b.Path) })
 	return printResult(command, map[string]any{"dry_run": true, "files": len(changes), "changes": changes}, func(output io.Writer) {
 		writePlannedChanges(output, changes)
 		fmt.Fprintf(output, "would have restored %s to version %d: %d files changed\n",
 			formatRemote(r.allocation, r.path), r.version, len(changes))
 	})
+}
+
+// checkChanges returns the refusals of the members that a dry run can predict.
+func (r *restoreRequest) checkChanges(ctx context.Context, changeCount int) error {
+	summary, err := r.allocation.GetSummary(ctx)
+	switch remote := formatRemote(r.allocation, r.path); {
+	case err != nil:
+		return err
+	case summary.Settings.ReadOnly:
+		return fmt.Errorf("restore %s: %w", remote, client.ErrReadOnly)
+	case changeCount > client.MaxChangedFiles:
+		return fmt.Errorf("restore %s: %d files would change: %w", remote, changeCount, client.ErrTooManyFiles)
+	default:
+		return nil
+	}
 }
 
 // listVersions returns the version of each file in view that the restore covers.

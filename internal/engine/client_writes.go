@@ -74,7 +74,8 @@ func (c Call) FetchClientWrites(ctx context.Context, id cluster.UniqueID) (write
 }
 
 func convertClientWrite(reply *wire.FetchClientWriteReply, sentAt, receivedAt time.Time) RemoteClientWrite {
-	write := RemoteClientWrite{ClientWrite: ClientWrite{Allocation: reply.Allocation, Version: reply.Version, IsCommitting: reply.IsCommitting}}
+	var write RemoteClientWrite
+	write.Allocation, write.Version, write.IsCommitting = reply.Allocation, reply.Version, reply.IsCommitting
 	if reply.StartTime != 0 {
 		write.StartTime = receivedAt.Add(-reply.Age)
 		travelTime := write.StartTime.Sub(time.Unix(0, reply.StartTime))

@@ -35,7 +35,9 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"early-save": testForcedDownloadKeepsSaveBeforeItsScan, "unavailable": testUnavailableFileWithholdsDeletions,
 		"second-type": testPutGivesNoNameASecondType, "no-marker": testUploadRestoresNoDirectoryWithoutMarker,
 		"repeated-upload": testRepeatedUploadRestoresNoDeletedFile, "repeated-atomic": testRepeatedAtomicUploadRestoresNoDeletedFile,
-		"equal-md5": testEqualMD5IsNoEvidenceOfEqualContent,
+		"equal-md5": testEqualMD5IsNoEvidenceOfEqualContent, "merged-copies": testEditBeforeTheFetchOfAMergedCopyIsAConflict,
+		"pruned-copy": testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
+		"interrupted": testInterruptionEndsTheUploadOfOneFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(&treeFixture{t, clienttest.NewFixture(t, cluster.ForSubtest(t), name).Allocation, t.TempDir()})

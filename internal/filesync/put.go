@@ -28,7 +28,7 @@ type PutOptions struct {
 	StartedAt time.Time
 	// Input, unless nil, is stored in place of the local path.
 	Input io.Reader
-	// BeginTree precedes a transfer of several steps, and returns the context for them.
+	// BeginTree precedes a transfer that must clean up after an interruption, and returns the context for it. That of a stream does not.
 	BeginTree func() context.Context
 	// BeginFile precedes the upload of a single file or stream. beforeCommit runs at the end of its content.
 	BeginFile func(content io.Reader, isStream bool) (beforeCommit func())

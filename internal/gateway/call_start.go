@@ -11,14 +11,14 @@ import (
 )
 
 // A call begins with the first byte of its first attempt, and conflicts with every save since. Each gateway remembers the start of
-// its running and failed attempts, and a repetition asks them all. The start of a long or interrupted attempt is also left at the members,
+// its attempts, and a repetition asks them all. The start of a long or interrupted attempt is also left at the members,
 // because its gateway may be gone.
 
 const (
 	// startMarkDelay is how long an attempt transfers content before it marks its start, which costs a version.
 	startMarkDelay = time.Second
-	// minFailedCallCount start times are always retained.
-	minFailedCallCount = 128 << 10
+	// minEndedCallCount start times of failed attempts are always retained, and as many of applied ones.
+	minEndedCallCount = 128 << 10
 )
 
 // openCalls has the start times of the calls that their SDKs may repeat, by getCallID.
@@ -26,6 +26,8 @@ type openCalls struct {
 	mutex   sync.Mutex
 	running map[cluster.UniqueID]time.Time
 	failed  recentMap[cluster.UniqueID, time.Time]
+	// applied matters if the members have lost the result, as with its bucket.
+	applied recentMap[cluster.UniqueID, time.Time]
 }
 
 func (r *request) getCallID() cluster.UniqueID {
@@ -46,8 +48,9 @@ func getEarlierTime(first, second time.Time) time.Time {
 func (c *openCalls) findStartTime(id cluster.UniqueID) time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	startTime, _ := c.failed.findValue(id)
-	return getEarlierTime(startTime, c.running[id])
+	failedStart, _ := c.failed.findValue(id)
+	appliedStart, _ := c.applied.findValue(id)
+	return getEarlierTime(getEarlierTime(failedStart, appliedStart), c.running[id])
 }
 
 // beginAttempt sets r.callStartTime. endAttempt must follow.
@@ -71,7 +74,9 @@ func (c *openCalls) endAttempt(r *request, hasFailed bool) {
 		if startTime, _ := c.failed.findValue(id); r.attempt > 1 {
 			r.callStartTime = getEarlierTime(startTime, r.callStartTime)
 		}
-		c.failed.setValue(id, r.callStartTime, minFailedCallCount)
+		c.failed.setValue(id, r.callStartTime, minEndedCallCount)
+	} else if !r.mayReuseID() {
+		c.applied.setValue(id, r.callStartTime, minEndedCallCount)
 	}
 }
 

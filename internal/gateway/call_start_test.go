@@ -140,6 +140,21 @@ func testRepetitionBeginsWithARunningAttempt(f *fixture) {
 	f.requireError(err, http.StatusConflict, "OperationAborted")
 }
 
+// The result of the first attempt is deleted with its bucket.
+func testRepetitionInARecreatedBucketReplacesNoSave(f *fixture) {
+	f.asAttempt(1).mustPut("file", makeData(1))
+	require.NoError(f, f.deleteKey("file"))
+	_, err := f.s3.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket})
+	require.NoError(f, err)
+	_, err = f.s3.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket})
+	require.NoError(f, err)
+	time.Sleep(overlapMargin)
+	f.withSecondGateway().mustPut("file", makeData(2))
+	_, err = f.asAttempt(2).put("file", makeData(1), s3.PutObjectInput{})
+	require.Error(f, err)
+	f.requireContent("file", makeData(2))
+}
+
 // A restart ends the members' logs at once. In a busy bucket they end after 4 s.
 func TestRepetitionOutlastsTheLogsOfTheMembers(t *testing.T) {
 	t.Parallel()

@@ -63,7 +63,7 @@ func TestS3(t *testing.T) {
 		{"overtaken-attempt", testOvertakenAttemptOfCppIsNotApplied}, {"copied-repetition", testProxysCopyOfARepetitionHasNoConflict},
 		{"running-attempt", testRepetitionBeginsWithARunningAttempt}, {"ambiguous-result", testRepetitionOfCppSucceedsOnlyIfItsEffectHolds},
 		{"balanced-frames", testFFmpegFramesAreOrderedAcrossGateways}, {"balanced-conflict", testFFmpegFrameOfAnotherGatewayHidesNoConflict},
-		{"copied-attempt", testProxysCopyOfCppDeletesNoLaterSave},
+		{"copied-attempt", testProxysCopyOfCppDeletesNoLaterSave}, {"recreated-bucket", testRepetitionInARecreatedBucketReplacesNoSave},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

@@ -52,9 +52,9 @@ func (f *fixture) sendWithoutLastByte(request *http.Request) (finish func() int)
 	}
 }
 
-// sendAsFFmpeg sends a PUT, and closes its output. The result waits for the status.
-func (f *fixture) sendAsFFmpeg(key string, content []byte) (getStatus func() int) {
-	request := f.newFFmpegRequest(key, content)
+// sendAsFFmpeg sends a PUT of "frame", and closes its output. The result waits for the status.
+func (f *fixture) sendAsFFmpeg(content []byte) (getStatus func() int) {
+	request := f.newFFmpegRequest("frame", content)
 	request.Close = true
 	socket := f.dialHost(request)
 	require.NoError(f, request.Write(socket))
@@ -82,7 +82,7 @@ func testFFmpegPutsOnPooledConnectionsAreStored(f *fixture) {
 			time.Sleep(overlapMargin) // The gateway has accepted the other connections, which now become idle.
 		}
 	}
-	require.Equal(f, http.StatusOK, f.sendAsFFmpeg("frame", makeData(100))())
+	require.Equal(f, http.StatusOK, f.sendAsFFmpeg(makeData(100))())
 	f.requireContent("frame", makeData(100))
 }
 
@@ -136,9 +136,9 @@ func testFFmpegFrameOfAnotherGatewayHidesNoConflict(f *fixture) {
 func testSupersededFramesLeaveTheirShare(f *fixture) {
 	const frameCount = 10
 	finishFirst := f.sendWithoutLastByte(f.newFFmpegRequest("frame", makeData(1)))
-	getStatus := f.sendAsFFmpeg("frame", makeData(2))
+	getStatus := f.sendAsFFmpeg(makeData(2))
 	for size := 3; size <= frameCount; size++ {
-		getNextStatus := f.sendAsFFmpeg("frame", makeData(size))
+		getNextStatus := f.sendAsFFmpeg(makeData(size))
 		require.Equal(f, http.StatusConflict, getStatus())
 		getStatus = getNextStatus
 	}
@@ -153,7 +153,7 @@ func testFFmpegPutsConflictOnlyWithOtherWriters(f *fixture) {
 		f.pauseProcesses("gateway-0")
 		var frames []func() int
 		for index := range frameCount {
-			frames = append(frames, f.sendAsFFmpeg("frame", makeData(index+1)))
+			frames = append(frames, f.sendAsFFmpeg(makeData(index+1)))
 		}
 		expectedContent, expectedStatus := makeData(frameCount), http.StatusOK
 		if hasOtherSave {

@@ -302,6 +302,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The deletion of a lost allocation ignored its locked snapshots](lost-allocation-ignored-locks.md)
 - [An empty controller filled its own filesystem](new-raft-log-space.md)
 - [A repeated overwrite was refused in a busy bucket](repetition-outlasted-logs.md)
+- [Leads in the CLI, the working copies and the gateway](leads-clients.md)
 - [The repetition of a refused write replaced a save](repetition-at-another-gateway.md)
 - [ffmpeg's frames conflicted at two gateways, or filled their bucket's share](ffmpeg-frames-at-two-gateways.md)
 - [A request of the SDK for C++ got another call's result, or was applied twice](proxy-repeated-cpp-attempt.md)
@@ -324,7 +325,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [Three members have about 1 MB free, and others are down: deletions end with an unknown outcome](open-node-full-members-stall-deletions.md)
 - Open: [A drained node's data does not fit on the others: they fill, and saves fail](open-operator-drain-fills-nodes-and-fails-saves.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
-- Open: [`put` of a large file is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
+- Open: [`put` of standard input is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)

@@ -59,7 +59,7 @@ func (d *Download) FetchFiles(ctx context.Context, files []*plan.File, isDryRun 
 	}
 	if isDryRun {
 		d.PreviewFiles(files)
-		return nil
+		return localfs.CheckCanBeDirectory(d.Directory)
 	}
 	d.deleteBasesOfAbsentFiles(files)
 	directories := d.planDirectories(files)

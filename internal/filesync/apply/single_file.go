@@ -26,11 +26,14 @@ func (u *Upload) StoreContent(
 	// Without an MD5, rclone --checksum compares only the sizes.
 	options := client.PutOptions{Condition: condition, ComputeMD5: true}
 	var metadata posixattr.Metadata
+	putContext := ctx
 	if file.Local == nil {
 		body = &uploadBody{}
 	} else {
 		// With Size, the client refuses a file that grows or shrinks during the upload.
 		file.Local = body.local
+		// The end of ctx stops the body, which frees its stripes, but no commit.
+		putContext = context.WithoutCancel(ctx)
 		content, options.Size, metadata = body, body.local.Size, u.makeMetadata(file)
 		u.Group.Progress.AddTotal(0, options.Size)
 	}
@@ -42,7 +45,7 @@ func (u *Upload) StoreContent(
 		return body.checkUnchanged()
 	}
 	put := func() (err error) {
-		result, err = u.Allocation.Put(ctx, stored.Path, io.TeeReader(content, u.Group.Progress), options)
+		result, err = u.Allocation.Put(putContext, stored.Path, io.TeeReader(content, u.Group.Progress), options)
 		return err
 	}
 	if u.Record == nil {

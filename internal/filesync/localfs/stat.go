@@ -52,6 +52,20 @@ func StatFile(path string) (*plan.Local, error) {
 	return NewLocal(info), nil
 }
 
+// CheckCanBeDirectory returns the error of os.MkdirAll if a file or a dangling link has taken path or one of its parents.
+func CheckCanBeDirectory(path string) error {
+	for path = strings.TrimRight(path, "/"); path != ""; path = strings.TrimRight(path, "/") {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			if info, statErr := os.Stat(path); statErr != nil || !info.IsDir() {
+				return &fs.PathError{Op: "mkdir", Path: path, Err: syscall.ENOTDIR}
+			}
+			return nil
+		}
+		path, _ = filepath.Split(path)
+	}
+	return nil
+}
+
 // IsAbsent reports whether err proves that a path does not exist.
 func IsAbsent(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)

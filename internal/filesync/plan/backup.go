@@ -70,7 +70,8 @@ func markEarlierContent(files []*File, isGenerated func(*File) bool) {
 }
 
 // findOlderFiles returns the files that were saved before their Base, and so cannot derive from it. A backup has them if it was
-// taken between two transfers. It is an edit to rename a recorded file, or to put an older one over an own upload in its directory.
+// taken between two transfers, and so has a copy that was merged with a later one. It is an edit to rename a recorded file,
+// or to put an older one over an own upload in its directory.
 func findOlderFiles(files []*File) (older []*File) {
 	for _, f := range files {
 		if !f.hasChangedContent() || f.Comparison == ContentEqual {
@@ -78,7 +79,7 @@ func findOlderFiles(files []*File) (older []*File) {
 		}
 		savedAt, base, isReplaced := f.Local.ModTime.GetTime(), &f.Base.Local, f.ReplacedParentCount > 0
 		hasOlderTime := (f.IsFetched || isReplaced) && savedAt.Before(base.ModTime.GetTime())
-		if savedAt.Before(time.Unix(0, base.ChangeTime)) && (hasOlderTime || (f.IsFetched && isReplaced)) {
+		if savedAt.Before(time.Unix(0, base.ChangeTime)) && (hasOlderTime || (f.IsFetched && (isReplaced || f.IsRecordCopied))) {
 			older = append(older, f)
 		}
 	}

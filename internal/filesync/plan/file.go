@@ -99,7 +99,9 @@ type File struct {
 	Entry
 	// ReplacedParentCount is the number of innermost parent directories that are absent, or are not the recorded ones.
 	ReplacedParentCount int
-	Comparison          Comparison
+	// IsRecordCopied means that the Entry was last written in another copy of the working copy. The record sets it.
+	IsRecordCopied bool
+	Comparison     Comparison
 	// IsRepeatedCreation is set by ResolveIntent if an interrupted upload may have created the file, which is not stored now.
 	IsRepeatedCreation bool
 	// Action is set by Policy.PlanTree.

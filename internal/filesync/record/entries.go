@@ -96,6 +96,7 @@ func (r *Record) attachEntry(f *plan.File, key string) (exists bool) {
 	if entry != nil {
 		f.Entry, f.ReplacedParentCount = entry.Entry, r.countReplacedParents(owner, f.LocalPath, entry)
 		f.Earlier = slices.Clone(f.Earlier)
+		f.IsRecordCopied = len(entry.parents) > 0 && entry.parents[len(entry.parents)-1] != owner.identity
 	}
 	return entry != nil
 }

@@ -135,15 +135,37 @@ type LateWrite struct{ LocalPath, TrashPath string }
 // FindLateWrites returns those of the Location. Each is returned until the user moves or deletes its file.
 func (r *Record) FindLateWrites() (writes []LateWrite) {
 	for _, t := range r.trashes {
+		countLinks := sync.OnceValue(t.countLinks)
 		for batch := range t.listBatches() {
 			for name, states := range readIndex(batch) {
-				if isWithin(t.root+name, r.getLocalPath(r.location.Name)) && isModified(batch+name, states, false) {
+				if isWithin(t.root+name, r.getLocalPath(r.location.Name)) && isModified(batch+name, states, false, countLinks) {
 					writes = append(writes, LateWrite{t.root + name, batch + name})
 				}
 			}
 		}
 	}
 	return writes
+}
+
+// linkCounter returns the number of names that each inode has in the trash.
+type linkCounter func() map[uint64]uint64
+
+func (t *Trash) countLinks() map[uint64]uint64 {
+	linkCounts := map[uint64]uint64{}
+	for batch := range t.listBatches() {
+		for name := range readIndex(batch) {
+			if file, _ := localfs.StatFile(batch + name); file != nil {
+				linkCounts[file.Inode]++
+			}
+		}
+	}
+	return linkCounts
+}
+
+// hasOtherLink reports whether the file at path has a name outside the trash, which keeps a write to it.
+func hasOtherLink(path string, countLinks linkCounter) bool {
+	var status unix.Stat_t
+	return unix.Lstat(path, &status) == nil && uint64(status.Nlink) > countLinks()[status.Ino] //nolint:unconvert // Its type varies.
 }
 
 // ShrinkTrash deletes the expired files, and then the oldest ones while a trash exceeds the free space that neededBytes would leave.
@@ -154,6 +176,7 @@ func (r *Record) ShrinkTrash(neededBytes int64) {
 		if r.options.Mode == ReadOnly || unix.Statfs(t.root+"/", &filesystem) != nil {
 			continue
 		}
+		countLinks := sync.OnceValue(t.countLinks)
 		spareBytes, batches := max(int64(filesystem.Bavail*uint64(filesystem.Bsize))-neededBytes, 0), t.listBatches()
 		for _, batch := range slices.Backward(slices.Sorted(maps.Keys(batches))) {
 			index, isExpired := readIndex(batch), time.Now().After(batches[batch])
@@ -163,7 +186,7 @@ func (r *Record) ShrinkTrash(neededBytes int64) {
 			if !isExpired && (spareBytes >= 0 || strings.HasSuffix(batch, editsSuffix)) {
 				continue
 			}
-			if removeUnmodified(batch, "", index, isExpired) {
+			if removeUnmodified(batch, "", index, isExpired, countLinks) {
 				_ = os.Remove(batch + indexSuffix)
 			}
 			t.mutex.Lock()
@@ -180,15 +203,15 @@ func mayHaveWriter(path string, isExpired bool) bool {
 }
 
 // removeUnmodified reports whether it has removed the directory name of batch.
-func removeUnmodified(batch, name string, index map[string][]plan.Local, isExpired bool) bool {
+func removeUnmodified(batch, name string, index map[string][]plan.Local, isExpired bool, countLinks linkCounter) bool {
 	children, _ := os.ReadDir(batch + name)
 	for _, child := range children {
 		name := name + "/" + child.Name()
 		switch path := batch + name; {
 		case child.IsDir():
-			removeUnmodified(batch, name, index, isExpired)
-		case isModified(path, index[name], false), child.Type().IsRegular() && mayHaveWriter(path, isExpired):
-		case isModified(path, index[name], true):
+			removeUnmodified(batch, name, index, isExpired, countLinks)
+		case isModified(path, index[name], false, countLinks), child.Type().IsRegular() && mayHaveWriter(path, isExpired):
+		case isModified(path, index[name], true, countLinks):
 			_ = os.Chtimes(path, time.Time{}, time.Now()) // A write through a mapping has left the time. FindLateWrites now sees it.
 		default:
 			_ = os.Remove(path)
@@ -226,10 +249,10 @@ func readIndex(batch string) map[string][]plan.Local {
 	return states
 }
 
-// isModified reads the content only if the time differs, or if readsContent. A file with another hard link has lost no write.
-func isModified(path string, states []plan.Local, readsContent bool) bool {
+// isModified reads the content only if the time differs, or if readsContent.
+func isModified(path string, states []plan.Local, readsContent bool, countLinks linkCounter) bool {
 	current, _ := localfs.StatFile(path)
-	if current == nil || !current.Mode.IsRegular() || current.HasHardLinks {
+	if current == nil || !current.Mode.IsRegular() || (current.HasHardLinks && hasOtherLink(path, countLinks)) {
 		return false
 	}
 	for _, state := range states {

@@ -71,12 +71,12 @@ func ListPath(ctx context.Context, allocation *client.Allocation, path, delimite
 		if !IsDirectoryPath(path) {
 			info, err := allocation.Stat(ctx, path)
 			isFile = err == nil
-			if !errors.Is(err, client.ErrNotFound) && (!yield(client.Entry{FileInfo: info}, err) || err != nil) {
+			if !IsMissingFile(err) && (!yield(client.Entry{FileInfo: info}, err) || err != nil) {
 				return
 			}
 		}
 		for entry, err := range ListDirectory(ctx, allocation, path, client.ListOptions{Delimiter: delimiter}) {
-			if (isFile && errors.Is(err, client.ErrNotFound)) || !yield(entry, err) {
+			if (isFile && IsMissingFile(err)) || !yield(entry, err) {
 				return
 			}
 		}

@@ -50,6 +50,10 @@ type Period struct{ Start, End time.Time }
 // the last unread packet, so after several packets the first byte may also have arrived at any earlier time of a pause.
 func (c *connection) findHeaderArrival() (arrivalTime time.Time, uncertain Period) {
 	arrival := c.socket.TakeArrival()
+	// A pipelined request has waited in the buffer.
+	if readTime := c.socket.GetLastReadTime(); !readTime.IsZero() && readTime.Before(arrival.Time) {
+		arrival.Time = readTime
+	}
 	if arrivalTime = arrival.Time; !arrival.HasEarlierPackets {
 		return arrivalTime, Period{}
 	}

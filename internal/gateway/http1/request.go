@@ -37,7 +37,7 @@ type Request struct {
 	IsTLS bool
 	// Trailer is set at the end of a chunked body.
 	Trailer Header
-	// ArrivalTime is when the kernel received the start of the request. A pipelined request can arrive later, when its turn comes.
+	// ArrivalTime is when the kernel received the start of the request. For a pipelined one, it may be the time of the last read.
 	ArrivalTime time.Time
 	// UncertainPeriod is the part of a pause of the process in which the request may have arrived instead.
 	UncertainPeriod Period

@@ -24,3 +24,6 @@ func (c *Conn) TakeArrival() Arrival {
 	}
 	return arrival
 }
+
+// GetLastReadTime returns a time by which the kernel had received all data that was read, or zero if it is unknown.
+func (c *Conn) GetLastReadTime() time.Time { return c.reader.lastReadTime }

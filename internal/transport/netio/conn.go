@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // Conn is a net.Conn with the same blocking, deadlines and concurrency as the one that it wraps.
@@ -37,9 +38,10 @@ type transfer struct {
 	attempt func(descriptor uintptr) (isDone bool)
 
 	// Only the reader uses the remaining fields. totalCount covers all of its calls.
-	totalCount uint64
-	isTimed    bool
-	arrival    Arrival
+	totalCount   uint64
+	isTimed      bool
+	arrival      Arrival
+	lastReadTime time.Time
 	// readPacketCount is the kernel's count of data packets when none was last found unread.
 	readPacketCount uint32
 }
@@ -148,7 +150,7 @@ func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
 			return !t.mayWait
 		default:
 			t.count, t.errno = max(count, 0), errno
-			t.totalCount, t.isTimed = t.totalCount+uint64(t.count), false
+			t.totalCount, t.isTimed, t.lastReadTime = t.totalCount+uint64(t.count), false, time.Now()
 			return true
 		}
 	}
