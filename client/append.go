@@ -9,7 +9,8 @@ import (
 
 // Append adds body to the end of an existing file, atomically. It conflicts with no other append or edit, and
 // files that are open on a mount follow it. It returns ErrConcurrentWrite if another file takes the path meanwhile.
-// Appends that compete for one file take turns, in the order of their arrival.
+// Appends and edits that compete for one file take turns, in the order of their arrival. If other kinds of change
+// precede each attempt for 20 s, it returns ErrUnavailable.
 func (a *Allocation) Append(ctx context.Context, path string, body io.Reader, condition Condition) (WriteResult, error) {
 	e, err := a.Edit(ctx, path)
 	if err != nil {
@@ -23,10 +24,9 @@ func (a *Allocation) Append(ctx context.Context, path string, body io.Reader, co
 		return WriteResult{}, a.wrapError("append to", path, err)
 	}
 	var result WriteResult
-	file := engine.LockOptions{Allocation: e.store.Allocation, FileID: e.file.ID, Path: path}
 	// The wait for a turn does not count towards the edit's deadline.
-	err = a.getHandle().RepeatAppend(ctx, file, func(ticket *engine.AppendTicket) (err error) {
-		result, err = e.commitDraft(condition, ticket)
+	err = a.getHandle().RepeatAppend(ctx, e.getQueue(), func(ticket *engine.AppendTicket) (err error) {
+		result, err = e.commitDraft(condition, ticket, true)
 		return err
 	}, func() (bool, error) { return e.rebaseAppend(condition) })
 	return result, a.wrapError("append to", path, err)

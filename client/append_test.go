@@ -84,6 +84,18 @@ func testDeadTicketsAreEvicted(t *testing.T, f *clienttest.Fixture) {
 	require.Empty(t, f.ReadLocks())
 }
 
+// testEditOvertakesNoAppend has a ticket whose owner never appends, so the edit can only commit after it has evicted that.
+func testEditOvertakesNoAppend(t *testing.T, f *clienttest.Fixture) {
+	queueID := f.PutFile("log", []byte("old")).FileID + engine.MaxFileID + 1
+	f.SetLocks(history.Lock{FileID: queueID, Lease: 1, Sequence: 1, Ranges: []history.LockRange{{}}, Path: "log"})
+	edit, err := f.Edit(t.Context(), "log")
+	require.NoError(t, err)
+	require.NoError(t, getError(edit.WriteAt([]byte("new"), 0)))
+	require.NoError(t, getError(edit.Commit(client.Condition{})))
+	require.Empty(t, f.ReadLocks())
+	f.RequireFile("log", []byte("new"))
+}
+
 // testAppendOutlastsItsBase keeps its body open until another append has replaced the base, and the members have deleted that.
 func testAppendOutlastsItsBase(t *testing.T, f *clienttest.Fixture) {
 	f.Cluster.MustRun("allocation", "set", f.GetName(), "--retention", "0s", "--force")

@@ -23,7 +23,10 @@ const (
 	maxWriteSize = 1 << 20
 )
 
-var errOtherAttributes = fmt.Errorf("%w: its attributes have changed", ErrConcurrentWrite)
+var (
+	errOtherAttributes = fmt.Errorf("%w: its attributes have changed", ErrConcurrentWrite)
+	errAttemptIsFinal  = errors.New("the attempt must not be repeated")
+)
 
 // Edit changes ranges of an existing file, and uploads only those, in bounded memory. The changes appear atomically at Commit.
 // The file keeps its ID and its attributes. An Edit must end with Commit or Abort, and is not safe for concurrent use.
@@ -144,24 +147,37 @@ func (e *Edit) Abort() {
 // edit began, even with last-writer-wins, because ranges of two saves are never mixed.
 func (e *Edit) Commit(condition Condition) (WriteResult, error) {
 	defer e.Abort()
-	for {
-		if err := e.checkStartTime(condition); err != nil {
-			return WriteResult{}, e.wrapError(err)
+	// The edit takes turns with the appends that wait, or a fast editor would starve them. Its own conflict is final.
+	var result WriteResult
+	var finalErr error
+	err := e.store.Handle.RepeatAppend(e.store.Lifetime, e.getQueue(), func(ticket *engine.AppendTicket) (err error) {
+		if err = e.checkStartTime(condition); err == nil {
+			result, err = e.commitDraft(condition, ticket, false)
 		}
-		result, err := e.commitDraft(condition, nil)
-		if !errors.Is(err, errOtherAttributes) {
-			return result, e.wrapError(err)
+		if err != nil && !errors.Is(err, errOtherAttributes) && !errors.Is(err, ErrLocked) {
+			finalErr, err = err, errAttemptIsFinal
 		}
-		file, base := e.file, e.base
-		if err := e.readBase(); err != nil {
-			return WriteResult{}, e.wrapError(err)
-		}
-		// The draft refers to the first reading of the content.
-		if e.base = base; e.file.ContentVersion != file.ContentVersion {
-			e.file = file
-			return WriteResult{}, e.wrapError(ErrConcurrentWrite)
-		}
+		return err
+	}, e.rebaseAttributes)
+	return result, e.wrapError(cmp.Or(finalErr, err))
+}
+
+func (e *Edit) getQueue() engine.LockOptions {
+	return engine.LockOptions{Allocation: e.store.Allocation, FileID: e.file.ID, Path: e.path}
+}
+
+// rebaseAttributes reads the file's current attributes, and returns ErrConcurrentWrite if its content has changed.
+func (e *Edit) rebaseAttributes() (hasContentChanged bool, _ error) {
+	file, base := e.file, e.base
+	if err := e.readBase(); err != nil {
+		return false, err
 	}
+	// The draft refers to the first reading of the content.
+	if e.base = base; e.file.ContentVersion != file.ContentVersion {
+		e.file = file
+		return true, ErrConcurrentWrite
+	}
+	return false, nil
 }
 
 // checkStartTime applies the conflict check of BeginWrite and WithStartTime, which a condition on the file replaces.
@@ -173,8 +189,7 @@ func (e *Edit) checkStartTime(condition Condition) error {
 	return e.store.Handle.BeginCall().CheckUnchanged(e.store.Lifetime, e.store.Allocation, e.path, e.file.Version)
 }
 
-// commitDraft takes a ticket only for an append.
-func (e *Edit) commitDraft(condition Condition, ticket *engine.AppendTicket) (WriteResult, error) {
+func (e *Edit) commitDraft(condition Condition, ticket *engine.AppendTicket, isAppend bool) (WriteResult, error) {
 	if e.draft == nil {
 		return WriteResult{}, fs.ErrClosed
 	}
@@ -191,10 +206,8 @@ func (e *Edit) commitDraft(condition Condition, ticket *engine.AppendTicket) (Wr
 	callerConditionCount := len(m.Operation.Conditions)
 	content.Base{FileID: e.file.ID, ContentVersion: e.file.ContentVersion, Version: e.file.Version}.AddConditions(&m.Mutation, e.path)
 	attributes := posixattr.Metadata{}.EncodeForNewContent(e.path, engine.DecodeAttributes(e.file.Attributes))
-	prepared.AddTo(&m.Mutation, history.Change{Path: e.path, Source: e.path, FileID: e.file.ID, IsAppend: ticket != nil}, attributes)
-	if ticket != nil {
-		ticket.AddTo(&m.Mutation)
-	}
+	prepared.AddTo(&m.Mutation, history.Change{Path: e.path, Source: e.path, FileID: e.file.ID, IsAppend: isAppend}, attributes)
+	ticket.AddTo(&m.Mutation)
 	result, err := e.store.Handle.BeginCall().CommitConditional(ctx, e.store.Allocation, &m.Mutation, 0)
 	if result.Status == history.StatusConditionFailed && int(result.Index) >= callerConditionCount {
 		if err = ErrConcurrentWrite; content.HasOtherAttributes(m.Operation.Conditions[result.Index]) {

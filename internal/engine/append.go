@@ -26,6 +26,7 @@ const (
 	turnTimeout         = 2 * time.Second
 	maxTurnTimeoutShift = 5
 	maxEvictedTickets   = 16
+	overtakenTimeout    = 20 * time.Second
 	// A waiter polls at least once in intervalPerTicket for each ticket before its own, and once in maxQueueInterval.
 	intervalPerTicket = 50 * time.Millisecond
 	maxQueueInterval  = time.Second
@@ -58,7 +59,7 @@ func (t *AppendTicket) AddTo(m *Mutation) {
 
 // RepeatAppend calls attempt until it returns anything but ErrConcurrentWrite, ErrLocked or ErrVersionPruned.
 // After each of those, rebase must move the appended bytes to the end of the current version, and report whether that is another one.
-// file has the Allocation, FileID, Path and Timeout. Unless that is 0, it also bounds the attempts that other kinds of write precede.
+// file has the Allocation, FileID, Path and Timeout. That, or else overtakenTimeout, bounds the attempts that other kinds of write precede.
 func (h *Handle) RepeatAppend(
 	ctx context.Context, file LockOptions, attempt func(*AppendTicket) error, rebase func() (hasChanged bool, _ error),
 ) error {
@@ -76,7 +77,7 @@ func (h *Handle) RepeatAppend(
 			// The base may be old, although nobody competes.
 		case !errors.Is(err, ErrConcurrentWrite) && !errors.Is(err, ErrLocked):
 			return err
-		case file.Timeout > 0 && !firstTurnAt.IsZero() && time.Since(firstTurnAt) > file.Timeout:
+		case !firstTurnAt.IsZero() && time.Since(firstTurnAt) > cmp.Or(file.Timeout, overtakenTimeout):
 			return fmt.Errorf("%w: other changes preceded each of %d attempts", ErrUnavailable, attemptCount)
 		default:
 			if err := t.waitForTurn(ctx); err != nil {

@@ -343,3 +343,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Watchers of one large version stalled the saves](stress-watchers-stall-saves-after-large-version.md)
 - [Listings of a snapshot failed after a million newer files](stress-snapshot-listing-scans-newer-files.md)
 - [Three full members of a data group stopped pruning for good](spread-full-members-block-pruning.md)
+- [An append starved behind a faster editor](append-starved-behind-editor.md)
+- [A download failed on a slow link](stripe-timed-out-on-slow-link.md)
+- [A distant gateway made a node without a slot seem unreachable](distant-gateway-blamed-spare-node.md)

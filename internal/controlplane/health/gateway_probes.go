@@ -35,7 +35,7 @@ func (m *Monitor) collectGatewayProbes(ctx context.Context, inputs *StatusInputs
 }
 
 // discardOutdatedProbes takes the result of collectGatewayProbes. The successes in a heartbeat may precede an outage,
-// so none counts whose repetition has failed, or whose gateway has not answered.
+// so none counts whose repetition has failed, or whose gateway has not answered. Nor does a short timeout whose repetition has succeeded.
 func (s *StatusInputs) discardOutdatedProbes(probesByGateway map[string][]api.Probe) {
 	for name, requested := range probesByGateway {
 		hasFailed := map[cluster.NodeID]bool{}
@@ -44,16 +44,24 @@ func (s *StatusInputs) discardOutdatedProbes(probesByGateway map[string][]api.Pr
 		}
 		report := s.gatewayReports[name]
 		report.Probes = slices.DeleteFunc(slices.Clone(report.Probes), func(probe api.Probe) bool {
-			return probe.Error == "" && (len(requested) == 0 || hasFailed[probe.Node])
+			isRefuted := probe.IsInconclusive && slices.Contains(requested, api.Probe{Node: probe.Node})
+			return isRefuted || (probe.Error == "" && (len(requested) == 0 || hasFailed[probe.Node]))
 		})
 		s.gatewayReports[name] = report
 	}
 }
 
-// listDecisiveSuspects returns the suspects without which a group, or the cluster, lacks a write quorum.
+// listDecisiveSuspects returns the suspects without which a group, or the cluster, lacks a write quorum,
+// and those without a slot, which no peer probes.
 func (s *StatusInputs) listDecisiveSuspects() []cluster.NodeID {
 	isSuspect, isDecisive := findSuspects(s.Evidence.First, s.gatewayReports), map[cluster.NodeID]bool{}
-	confirmedCount := len(s.Evidence.First.Reports) - len(isSuspect)
+	confirmedCount, slotless := len(s.Evidence.First.Reports)-len(isSuspect), maps.Clone(isSuspect)
+	for _, group := range s.View.Groups {
+		for _, id := range group.GetNodes() {
+			delete(slotless, id)
+		}
+	}
+	maps.Copy(isDecisive, slotless)
 	s.addUnreportedSuspects(isSuspect)
 	if confirmedCount < cluster.WriteQuorum {
 		return slices.Collect(maps.Keys(isSuspect))

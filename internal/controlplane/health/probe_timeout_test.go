@@ -60,3 +60,16 @@ func TestNodeWithALongDelayIsReachable(t *testing.T) {
 		})
 	}
 }
+
+func TestShortTimeoutOfAGatewayIsConfirmedForANodeWithoutASlot(t *testing.T) {
+	for probeError, expected := range map[string]api.Health{"": api.HealthHealthy, "no answer": api.HealthDegraded} {
+		s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+		spare := s.addNode("host-0").ID
+		s.addGateway(true, 0)
+		s.gatewayReports["g0"] = api.GatewayReport{Probes: []api.Probe{{Node: spare, Error: "no answer", IsInconclusive: true}}}
+		inputs := &StatusInputs{View: s.view, Evidence: &Check{First: s.reports}, gatewayReports: s.gatewayReports}
+		require.Equal(t, []cluster.NodeID{spare}, inputs.listDecisiveSuspects())
+		s.gatewayProbes = map[string][]api.Probe{"g0": {{Node: spare, Error: probeError, IsInconclusive: probeError != ""}}}
+		require.Equal(t, expected, s.buildStatus().Health, "the repetition has the error %q", probeError)
+	}
+}

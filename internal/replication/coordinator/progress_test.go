@@ -23,11 +23,6 @@ func TestTimeoutCountsFromProgressOfQuorum(t *testing.T) {
 			return &write.isDone
 		}},
 		"read": {"012345", func(c *testClient) *bool { return &c.get("x").isDone }},
-		"stripe": {"012345", func(c *testClient) *bool {
-			isDone := new(bool)
-			FetchStripe(c.env, StripeRequest{Allocation: testAllocation, Class: wire.ClassBulk}, func(*erasure.Fragments, error) { *isDone = true })
-			return isDone
-		}},
 	}
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -41,6 +36,21 @@ func TestTimeoutCountsFromProgressOfQuorum(t *testing.T) {
 			require.True(t, *isDone, "the request outlasted the progress of its quorum")
 		})
 	}
+}
+
+func TestStripeWaitsWhileAnyOfItsRepliesUsesTheLink(t *testing.T) {
+	client := newScenario(t).newClient()
+	var result error
+	request := StripeRequest{Allocation: testAllocation, Class: wire.ClassBulk}
+	FetchStripe(client.env, request, func(_ *erasure.Fragments, err error) { result = err })
+	for _, slots := range []string{"012345", "0", "7"} {
+		client.transferring = parseSlots(slots)
+		client.advanceClock(time.Minute)
+		require.NoError(t, result, "the request ended while slots %s made progress", slots)
+	}
+	client.transferring = 0
+	client.advanceClock(5 * time.Second)
+	require.ErrorIs(t, result, wire.ErrUnavailable)
 }
 
 func TestWriteWaitsForAdvancingCatchUp(t *testing.T) {

@@ -63,7 +63,9 @@ type stripeFetch struct {
 	mutex   sync.Mutex
 	request StripeRequest
 	present cluster.SlotSet
-	group   *cluster.Group
+	// arrivedAt is when the last fragment arrived.
+	arrivedAt time.Duration
+	group     *cluster.Group
 	// sources lists the members, then former members.
 	sources    []*fragmentSource
 	errors     SlotErrors
@@ -177,6 +179,7 @@ func (f *stripeFetch) askSource(source *fragmentSource) {
 		if err == nil && !f.isFinished {
 			f.request.Present[source.Slot] = reply.Fragments[0]
 			f.present.Add(source.Slot)
+			f.arrivedAt = f.env.Clock.GetElapsed()
 			if f.request.Payloads != nil {
 				f.request.Payloads[source.Slot] = reply.Payload
 			}
@@ -187,18 +190,12 @@ func (f *stripeFetch) askSource(source *fragmentSource) {
 	}
 }
 
-// hasTimedOut reports whether the sources that K fragments need have made no progress for the timeout.
+// hasTimedOut reports whether no source has made progress for the timeout. The replies share the client's link unevenly, so a
+// silent source may only be waiting for the others. Progress covers only the calls up to this one, and therefore ends.
 func (f *stripeFetch) hasTimedOut(now time.Duration) bool {
-	return now-f.startedAt >= f.timeout && now-findQuorumProgress(cluster.DataCount, f.present, f.getProgressTime) >= f.timeout
-}
-
-func (f *stripeFetch) getProgressTime(slot cluster.Slot) (progressAt time.Duration) {
-	for _, source := range f.sources {
-		if source.Slot == slot {
-			progressAt = max(progressAt, f.env.Transport.GetProgressTime(source.Node, source.sentAt))
-		}
-	}
-	return progressAt
+	return now-max(f.startedAt, f.arrivedAt) >= f.timeout && !slices.ContainsFunc(f.sources, func(source *fragmentSource) bool {
+		return !f.present.Has(source.Slot) && now-f.env.Transport.GetProgressTime(source.Node, source.sentAt) < f.timeout
+	})
 }
 
 func (f *stripeFetch) handleTimer() {
