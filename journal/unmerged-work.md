@@ -47,12 +47,13 @@ The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 
 | `cp -al` shared a record; `--no-record` skipped the trash; a full disk deleted an edit; a merged trash was unseen; `put -r --force` replaced later saves | Fixed: [record](bugs/hard-linked-record.md), [no record](bugs/download-without-record-skipped-trash.md), [full disk](bugs/full-disk-emptied-edit-from-trash.md), [merged](bugs/merged-trash-unseen.md), [force](bugs/forced-upload-replaced-later-save.md) |
 | An open missed an append or a replaced link; another process's save advanced a base; a revoked first admin key created a key; a creation on too few members; a false conflict in a recovery; the first write to a paused home | Known bugs of the release too. See [the index](bugs/README.md) |
 | A working copy takes an equal MD5 for equal content | [Fixed](bugs/working-copy-trusted-md5.md) |
-| rclone deletes a later save; a repeated revocation is "not found"; `watch` from before a grant waits; nearly full members stall deletions; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
 | A repetition in a recreated bucket; superseded frames of ffmpeg; a pipelined request; a trashed file with another hard link; merged working copies | Each showed. The [frames](bugs/ffmpeg-frames-at-two-gateways.md) and [the others](bugs/leads-clients.md) are fixed, except for one kind of merge |
+| rclone deletes a later save; `watch` from before a grant waits; nearly full members stall deletions; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
+| An adoption is undone by a restore; a later recovery renames the remaining claimant; a backup of empty controllers admits no node; a deleted allocation is listed again, and a drain is undone, after a restore | Each showed on main, the renamed claimant only by reading. All are fixed: [adoption and claimant](bugs/restore-undid-adoption.md), [backup](bugs/backup-of-empty-controllers.md), [deletion](bugs/recovery-listed-deleted-allocation.md), [drain](bugs/recovery-undid-drain-of-spare.md) |
+| A revoked key pauses repair; a repeated revocation is "not found" | Neither shows. Empty controllers refuse a pause (`TestRevokedFirstAdminKeyChangesNothingThroughEmptyControllers`), and [no key is revoked by name](bugs/revocation-by-name.md) |
 | Bugs of the mirror, roles, the audit log, pins, relocation, gaps and the purge | Main lacks those features |
 
 These have **not been checked on main** yet. Most have a `TestKnownBug` test or a paragraph in that commit:
 
 - The mount: a `chmod` made an overlapping open stale; disjoint locked ranges conflict; a cached read under a lock gives a false conflict; a direct read misses appends.
-- The controllers: an adoption is undone by a restore; a backup of empty controllers admits no node; a later recovery renames the remaining claimant; a revoked key pauses repair (its script's setup failed on main); a deleted allocation is listed again, and a drain is undone, after a restore.
 - Nodes: a lost file's timeout does not restart; a full member cannot store a deleted allocation's last records; an unsealed pack is logged as damaged; a data group needs the controllers for an unknown key.

@@ -382,6 +382,8 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	putFile(t, createAllocation(t, c, "film"), "master.mov", []byte("original"))
+	backupPath := filepath.Join(t.TempDir(), "controllers.backup")
+	c.MustRun("cluster", "backup", backupPath)
 	credentials, err := security.LoadCredentials(filepath.Join(c.GetProcess("node-0").DataDirectory, api.IdentityFileName))
 	require.NoError(t, err)
 	member, err := api.Connect(t.Context(), api.Config{Controllers: c.GetClientConfig().Controllers, Credentials: credentials})
@@ -401,9 +403,20 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 	requireFiles(t, c, api.MakeProvisionalName(original.ID), files)
 	c.MustRun("allocation", "adopt", api.MakeProvisionalName(original.ID), "film")
 	require.ErrorIs(t, c.NewClient().AdoptAllocation(t.Context(), api.MakeProvisionalName(second.ID), "film"), client.ErrAllocationExists)
+	// The members must have an adoption as soon as it is acknowledged.
+	restoreAfterAdoption := func() {
+		c.Kill("controller-0")
+		c.Wipe("controller-0")
+		startWithVariable(t, c, "controller-0", "OSTRAKA_RESTORE_FROM="+backupPath)
+		waitUntilTrue(t, "the controller has recovered", func() bool { return c.Run("allocation", "list").ExitCode == 0 })
+	}
+	restoreAfterAdoption()
+	requireFiles(t, c, "film", files)
 	c.MustRun("allocation", "adopt", api.MakeProvisionalName(second.ID), "film-second")
+	restoreAfterAdoption()
 	c.WaitHealthy()
 	requireFiles(t, c, "film", files)
+	c.MustRun("ls", "film-second")
 }
 
 // The test follows "The controllers wait for nodes" in docs/operations.md.

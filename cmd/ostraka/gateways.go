@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -36,11 +37,16 @@ func listGateways(command *cobra.Command, _ []string) error {
 
 func removeGateways(command *cobra.Command, names []string) error {
 	return useClient(command, func(connection *client.Client) error {
+		var failures []error
 		for _, name := range names {
-			if err := connection.RemoveGateway(command.Context(), name); err != nil {
-				return err
+			err := connection.RemoveGateway(command.Context(), name)
+			if err != nil {
+				failures = append(failures, fmt.Errorf("gateway %q: %w", name, err))
+			}
+			if !mayBeApplied(err) {
+				break
 			}
 		}
-		return nil
+		return errors.Join(failures...)
 	})
 }

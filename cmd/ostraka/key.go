@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -48,6 +49,9 @@ func (f *grantFlags) makeGrants() map[string]client.Access {
 	return grants
 }
 
+// mayBeApplied lets a command go on with its next change. Controllers that too few nodes answer apply each, and acknowledge none.
+func mayBeApplied(err error) bool { return err == nil || errors.Is(err, client.ErrOutcomeUnknown) }
+
 func newKeyGrantCommand() *cobra.Command {
 	var grants grantFlags
 	command := &cobra.Command{
@@ -58,8 +62,10 @@ func newKeyGrantCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return useClient(command, func(connection *client.Client) error {
 				key, err := connection.UpdateGrants(command.Context(), arguments[0], grants.makeGrants())
-				if err == nil && command.Flags().Changed("history") {
-					key, err = connection.SetHistoryAccess(command.Context(), key.ID, grants.hasHistory)
+				if mayBeApplied(err) && command.Flags().Changed("history") {
+					var historyErr error
+					key, historyErr = connection.SetHistoryAccess(command.Context(), arguments[0], grants.hasHistory)
+					err = cmp.Or(err, historyErr)
 				}
 				if err != nil {
 					return err

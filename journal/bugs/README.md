@@ -299,6 +299,15 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The controllers relied on a state that lacked an acknowledged change](recorders-and-verifiers.md)
 - [A revocation needed all but three nodes](revocation-needed-all-but-three-nodes.md)
 - [A recovery ended without a new group](recovery-ended-without-a-new-group.md)
+- [A drain filled the other nodes](drain-filled-nodes.md)
+- [A revocation by name answered that the key may be revoked](revocation-by-name.md)
+- [A command stopped at its first unacknowledged change](command-stopped-at-unknown-outcome.md)
+- [An outdated state denied an acknowledged grant](outdated-state-denied-grant.md)
+- [An image from before the first node kept the keys of a revoked key](image-kept-keys-of-revoked-key.md)
+- [A backup of empty controllers admitted no node](backup-of-empty-controllers.md)
+- [A recovery undid the drain of a node without a slot](recovery-undid-drain-of-spare.md)
+- [A recovery listed a deleted allocation](recovery-listed-deleted-allocation.md)
+- [A restore undid an adoption](restore-undid-adoption.md)
 - [The deletion of a lost allocation ignored its locked snapshots](lost-allocation-ignored-locks.md)
 - [An empty controller filled its own filesystem](new-raft-log-space.md)
 - [A repeated overwrite was refused in a busy bucket](repetition-outlasted-logs.md)
@@ -316,6 +325,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
 - Open: [`key revoke NAME` is repeated after an unknown outcome: it answers "not found", and does not wait for the nodes](open-access-repeated-revocation-is-not-found.md)
+- Open: [`watch --since` names a version from before the key's grant: it waits for the next change before it exits with 6](open-access-watch-from-before-grant-waits.md)
 - Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
 - Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
@@ -323,7 +333,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [Three members have about 1 MB free, and others are down: deletions end with an unknown outcome](open-node-full-members-stall-deletions.md)
-- Open: [A drained node's data does not fit on the others: they fill, and saves fail](open-operator-drain-fills-nodes-and-fails-saves.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
 - Open: [`put` of standard input is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)

@@ -22,5 +22,4 @@ A state without groups now ignores the catalog and the keys of a node that it do
 
 **Cost.** `repair pause` is unavailable in a cluster that has never had 10 nodes. No format changes.
 
-**What remains.** An image from before the first node has the nodes' origin, so nothing marks the keys that are created on it
-(`TestKnownBugImageFromBeforeTheFirstNodeKeepsTheKeysOfARevokedKey`). The state does not record which of its keys are later than the image, and revoking them all would take valid ones.
+An image from before the first node has [its own entry](image-kept-keys-of-revoked-key.md).

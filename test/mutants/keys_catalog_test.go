@@ -5,6 +5,7 @@ package mutants
 const (
 	provisionalKeysFile = "controlplane/recovery/provisional_keys.go"
 
+	imageKeysTest = "internal/controlplane/server.TestImageFromBeforeTheFirstNodeKeepsNoKeyOfARevokedKey"
 	latestKeyTest = "internal/controlplane/recovery.TestLatestVersionOfAKeyPrevails"
 	peerKeysTest  = "internal/controlplane/api.TestNodesKeepKeysCurrentWithoutControllers"
 )
@@ -20,7 +21,12 @@ var _ = registerMutants([]mutant{
 		{provisionalKeysFile, "t.RevokeKey(record)", "_ = record"},
 	}},
 	{"later-revocation-takes-provisional-keys", "internal/controlplane/server.TestKeysThatAValidFirstAdminKeyCreatesOnEmptyControllersLast",
-		[]edit{{provisionalKeysFile, " && submission.Progress.Position.ChangeSerial < restorations[0].NextSerial", ""}}},
+		[]edit{{provisionalKeysFile, "submission.Progress.Position.ChangeSerial < mark.Serial", "true"}}},
+	{"key-of-an-image-lasts", imageKeysTest, []edit{{"controlplane/recovery/submissions.go", "hasBegun && precedesFirstNode(t)", "false"}}},
+	{"valid-key-of-an-image-is-revoked", imageKeysTest, []edit{{provisionalKeysFile, "record.Serial < stored.Serial", "false"}}},
+	{"adoption-is-undone", "internal/controlplane/recovery.TestAdoptionIsRecoveredInAnyOrder", []edit{
+		{"controlplane/recovery/catalog.go", "entry.NameSerial != stored.NameSerial", "false"},
+	}},
 	{"provisional-key-takes-an-id", "internal/controlplane/recovery.TestProvisionalKeyWithTheIDOfAValidKeyDoesNotRevokeIt", []edit{
 		{"controlplane/recovery/keys.go", " && !displacesProvisionalKey(t, record)", ""},
 	}},
@@ -31,7 +37,7 @@ var _ = registerMutants([]mutant{
 		{"controlplane/recovery/keys.go", "return DenyKey.CheckState(s)", "return nil"},
 	}},
 	{"interrupted-submission-is-merged", "internal/controlplane/server.TestCatalogOfAnInterruptedSubmissionStopsNoRecovery", []edit{
-		{"controlplane/recovery/origin.go", "t.Header.LastGroupID == 0 && (", "false && ("},
+		{"controlplane/recovery/origin.go", "mayAdoptOrigin(t) && (", "false && ("},
 	}},
 	{"torn-log-votes", "internal/controlplane/etcdmember.TestTornLogRejoinsUnlessNoMajorityCouldAdmitIt", []edit{
 		{"controlplane/etcdmember/raft_log.go", "return errTornLog", "return nil"},

@@ -127,7 +127,7 @@ func (c *Client) ResolveGrantedAllocation(ctx context.Context, key *Key, name st
 			return Allocation{}, err
 		}
 		if err != nil || !HasGrantOnName(current, name) {
-			return Allocation{}, NewError(ErrPermission, "access key %s has no grant on allocation %.80q", key.ID, name)
+			return Allocation{}, NewError(getDenialCode(current), "access key %s has no grant on allocation %.80q", key.ID, name)
 		}
 	}
 	allocation, err := c.ResolveAllocation(ctx, name)
@@ -145,7 +145,15 @@ func (c *Client) authorize(
 		return err
 	}
 	if err != nil || !isAllowed(key) {
-		return NewError(ErrPermission, "access key %.40q has no %s grant on allocation %s", keyID, access, allocation)
+		return NewError(getDenialCode(key), "access key %.40q has no %s grant on allocation %s", keyID, access, allocation)
 	}
 	return nil
+}
+
+// getDenialCode takes a key that the controllers have just returned, or nil if they have denied it.
+func getDenialCode(key *Key) ErrorCode {
+	if key != nil && key.MayLackGrants {
+		return ErrUnavailable
+	}
+	return ErrPermission
 }

@@ -59,6 +59,8 @@ type NodeDelta struct {
 	// ShardDigest is the XOR of ShardDigests, which only the reply to an incomplete RecordSubmission has.
 	ShardDigest  uint64       `json:"shard_digest,omitempty"`
 	ShardDigests ShardDigests `json:"shard_digests,omitempty"`
+	// UngroupedNodes has the nodes that have ever been drained, and are in no group. No map has them.
+	UngroupedNodes []*cluster.Node `json:"ungrouped_nodes,omitempty"`
 	// RevokedKeys adds to those of earlier deltas.
 	RevokedKeys []string `json:"revoked_keys,omitempty"`
 	// ReductionCounts adds to those of earlier deltas: see Revocations.
@@ -87,11 +89,21 @@ type RecordSubmission struct {
 type CatalogEntry struct {
 	Allocation
 	IsDeleted bool `json:"deleted,omitempty"`
+	// NameSerial is the ChangeSerial of the last adoption that decided on this allocation's name, or 0. The highest prevails.
+	NameSerial uint64 `json:"name_serial,omitempty"`
+	// OverruledName is the name that this allocation claimed until an admin adopted another claimant.
+	OverruledName string `json:"overruled_name,omitempty"`
 }
 
 // GetFingerprint returns the entry's part of a catalog digest.
 func (e *CatalogEntry) GetFingerprint() uint64 {
-	return xxh3.Hash(append(e.ID.AppendKey(nil), e.Name...))
+	// The seed 0 gives the hash of earlier releases.
+	return xxh3.HashSeed(append(e.ID.AppendKey(nil), e.Name...), e.NameSerial)
+}
+
+// Supersedes reports whether a deletion or an adoption has changed other into e.
+func (e *CatalogEntry) Supersedes(other *CatalogEntry) bool {
+	return !other.IsDeleted && (e.IsDeleted || e.NameSerial > other.NameSerial)
 }
 
 const provisionalPrefix = "recovered-"

@@ -180,6 +180,7 @@ func (k *RecordKeeper) RecordDelta(delta *MapDelta) (mustStore bool) {
 			setEntry(k, topologyRecord, k.record.Topology.Gateways, gateway.ID, gateway)
 		}
 	}
+	k.recordTopology(extra.UngroupedNodes, nil)
 	return k.recordTopology(delta.Nodes, delta.Groups) || isRaised
 }
 

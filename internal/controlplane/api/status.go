@@ -23,6 +23,8 @@ type ReportRequest struct {
 	IncludesTails bool `json:"includes_tails,omitempty"`
 	// SyncsRecords makes the node write its RecoveryRecord before the sync of the report.
 	SyncsRecords bool `json:"syncs_records,omitempty"`
+	// CatalogEntry makes the node store and sync it, and asks for nothing else.
+	CatalogEntry *CatalogEntry `json:"catalog_entry,omitempty"`
 	// UsageGroups asks for NodeReport.Usage of these groups, and for nothing else.
 	UsageGroups []cluster.GroupID `json:"usage_groups,omitempty"`
 	// LostBlobs asks for the UnrebuildableFiles and Losses that these blobs cause in their owners, and for nothing else.
@@ -116,6 +118,8 @@ type NodeReport struct {
 	Usage map[cluster.GroupID]GroupUsage `json:"usage,omitempty"`
 	// Findings has what only this node can know, such as the state of its disk.
 	Findings []Finding `json:"findings,omitempty"`
+	// LacksCatalogEntry means that the node could not sync ReportRequest.CatalogEntry.
+	LacksCatalogEntry bool `json:"lacks_catalog_entry,omitempty"`
 }
 
 // LossCounts counts the files that cannot be rebuilt. LostFiles covers current files and parts of uploads.

@@ -66,8 +66,9 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 	// incompatibility is the answer once a whole round has found no compatible controller. One with the wrong release must not stop a call.
 	var incompatibility error
 	hasCompatibleAnswer := false
-	// lastCause describes the last failed attempt. A follower's referral to the leader replaces no earlier cause.
-	lastCause := ""
+	// lastCause describes the last failed attempt. A follower's referral to the leader replaces no earlier cause,
+	// and the leader's own reason for an unknown outcome prevails over any other.
+	lastCause, isCauseFromLeader := "", false
 	for attemptCount := 1; ; attemptCount++ {
 		address, reply := t.preferred.Load(), new(Reply)
 		mayBeApplied, err := t.post(ctx, "https://"+*address+PathPrefix+endpoint.Path, attemptTimeout+endpoint.Wait, body, reply)
@@ -87,8 +88,9 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 		default:
 			hasCompatibleAnswer = true
 		}
-		if isReferral := refusal != nil && refusal.Leader != ""; !isReferral || lastCause == "" {
-			lastCause = fmt.Sprintf("%s: %v", *address, err)
+		isReferral, isUnknown := refusal != nil && refusal.Leader != "", refusal != nil && refusal.Code == ErrOutcomeUnknown
+		if isUnknown || lastCause == "" || (!isReferral && !isCauseFromLeader) {
+			lastCause, isCauseFromLeader = fmt.Sprintf("%s: %v", *address, err), isUnknown
 		}
 		if endpoint.IsWrite && mayBeApplied {
 			failure = ErrOutcomeUnknown

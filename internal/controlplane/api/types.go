@@ -83,6 +83,8 @@ type Key struct {
 	CreatedAt time.Time `json:"created_at"`
 	// ReductionCount is the number of changes by which the key has lost access.
 	ReductionCount uint64 `json:"reduction_count,omitempty"`
+	// MayLackGrants is set only in the answer to a lookup, while the controllers have heard too few nodes to know every grant.
+	MayLackGrants bool `json:"may_lack_grants,omitempty"`
 }
 
 // LogValue implements slog.LogValuer. Without it, slog's JSON handler would encode the secret.

@@ -7,6 +7,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/health"
+	"github.com/picoleta/ostraka/internal/controlplane/placement"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
@@ -32,6 +33,11 @@ type Waits struct {
 	// Failed and overfilled are those of the reconciler's last step.
 	Failed, Overfilled map[cluster.NodeID]bool
 	IsRepairPaused     bool
+	// Usage may be nil.
+	Usage *placement.Usage
+
+	// planner is nil until it is needed.
+	planner *placement.Planner
 }
 
 // ListFindings returns one finding for each node and cause, because a node's groups mostly wait for the same thing.
@@ -90,7 +96,7 @@ func (w *Waits) findReplacementWait(group *cluster.Group, summary health.GroupSu
 	if !mayReplace(w.View, group.ID, failed, summary.Voting) {
 		return w.makeVoterWait(group, cluster.DataCount, cluster.AllSlots&^summary.Voting)
 	}
-	return w.findSpareWait(group, summary)
+	return w.findSpareWait(group, summary, func(cluster.NodeID) bool { return true })
 }
 
 func (w *Waits) makeVoterWait(group *cluster.Group, requiredCount int, absent cluster.SlotSet) membershipWait {
@@ -99,7 +105,14 @@ func (w *Waits) makeVoterWait(group *cluster.Group, requiredCount int, absent cl
 		"start the members that are down, or remove those that are lost")
 }
 
-func (w *Waits) findSpareWait(group *cluster.Group, summary health.GroupSummary) membershipWait {
+func (w *Waits) getPlanner() *placement.Planner {
+	if w.planner == nil {
+		w.planner = newPlanner(w.View, w.Usage, 0)
+	}
+	return w.planner
+}
+
+func (w *Waits) findSpareWait(group *cluster.Group, summary health.GroupSummary, hasSpace func(cluster.NodeID) bool) membershipWait {
 	spares := maps.Clone(w.View.Nodes)
 	for _, member := range group.Members {
 		delete(spares, member.Node)
@@ -115,7 +128,7 @@ func (w *Waits) findSpareWait(group *cluster.Group, summary health.GroupSummary)
 		case !state.IsAvailable(spare):
 		case w.Reachability.IsCutOffFromGateways(id):
 			wait = makeBlockedWait("a spare node is reachable", "check the spare nodes' --advertise addresses and the network, or add a node")
-		case report.IsVolatile() || report.ShowsLowSpace() || w.Overfilled[id]:
+		case report.IsVolatile() || report.ShowsLowSpace() || w.Overfilled[id] || !hasSpace(id):
 			wait = makeBlockedWait("a spare node has free space and an intact store", "add a node, or free space on a spare and restart it")
 		default:
 			return makeRunningWait("the controller has chosen a spare node")
@@ -130,7 +143,7 @@ func (w *Waits) findMoveWait(evidence *health.GroupEvidence, summary health.Grou
 	case group.Incoming.Node == 0 && failed != 0:
 		return w.findReplacementWait(group, summary, failed)
 	case group.Incoming.Node == 0:
-		return w.findSpareWait(group, summary)
+		return w.findSpareWait(group, summary, func(id cluster.NodeID) bool { return w.getPlanner().HasSpaceForSlot(id, group.ID) })
 	}
 	slot := group.Incoming.Slot
 	predecessor, successor := w.View.Nodes[group.Members[slot].Node].Name, w.View.Nodes[group.Incoming.Node].Name

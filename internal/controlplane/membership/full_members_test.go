@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/placement"
 )
 
 func TestSlotMovesOnlyIfItsMemberLacksBothFragmentsAndSpace(t *testing.T) {
@@ -71,7 +72,7 @@ func TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked(t *testing.T) {
 	step, evidence := newStep()
 	waits := &Waits{View: step.View, Evidence: step.Evidence}
 	waits.Reachability.FailuresByGateway = map[string]map[cluster.NodeID]bool{"g0": {11: true, 12: true, 13: true, 14: true, 15: true}}
-	require.Equal(t, "a spare node is reachable", waits.findSpareWait(evidence.Group, evidence.Summarize()).cause)
+	require.Equal(t, "a spare node is reachable", waits.findMoveWait(evidence, evidence.Summarize(), 0).cause)
 }
 
 func TestHandoverDoesNotStopTheSeventhMemberWithSpace(t *testing.T) {
@@ -87,4 +88,19 @@ func TestFullMemberMovesBeforeTheSeventhMemberWithSpaceIsDrained(t *testing.T) {
 	evidence.LowOnSpace, step.View.Nodes[predecessorID].State = 0b1110, cluster.NodeDraining
 	require.Zero(t, step.planGroup().Incoming)
 	require.Equal(t, cluster.Slot(1), step.planGroup().Incoming.Slot)
+}
+
+func TestDrainWaitsForANodeOnWhichTheSlotFits(t *testing.T) {
+	step, evidence := newStep()
+	step.View.Nodes[predecessorID].State = cluster.NodeDraining
+	step.Usage = &placement.Usage{SlotBytes: map[cluster.GroupID]int64{1: 100}, UsableBytes: map[cluster.NodeID]int64{}}
+	for id := range step.View.Nodes {
+		step.Usage.UsableBytes[id] = 101
+	}
+	require.Zero(t, step.planGroup().Incoming)
+	waits := &Waits{View: step.View, Evidence: step.Evidence, Usage: step.Usage}
+	require.Equal(t, api.FindingMoveBlocked, waits.findMoveWait(evidence, evidence.Summarize(), 0).kind)
+
+	step.Usage.UsableBytes[successorID] = 110
+	require.EqualValues(t, successorID, step.planGroup().Incoming.Node)
 }

@@ -192,12 +192,17 @@ func (s *Step) addEvent(message string, group *cluster.Group, holder cluster.Slo
 	s.Events = append(s.Events, Event{message, group.ID, holder})
 }
 
+func newPlanner(view *state.Topology, usage *placement.Usage, seed uint64) *placement.Planner {
+	planner := state.NewPlanner(maps.Values(view.Nodes), maps.Values(view.Groups), func(id cluster.GroupID) int {
+		return view.AllocationCounts[id]
+	}, rand.New(rand.NewPCG(seed, 0)))
+	planner.SetUsage(usage)
+	return planner
+}
+
 func (s *Step) getPlanner() *placement.Planner {
 	if s.planner == nil {
-		s.planner = state.NewPlanner(maps.Values(s.View.Nodes), maps.Values(s.View.Groups), func(id cluster.GroupID) int {
-			return s.View.AllocationCounts[id]
-		}, rand.New(rand.NewPCG(s.Seed, 0)))
-		s.planner.SetUsage(s.Usage)
+		s.planner = newPlanner(s.View, s.Usage, s.Seed)
 		s.planner.SetFailedNodes(s.Failed)
 		s.planner.RestrictTargets(s.Ineligible.Volatile, s.Ineligible.LowOnSpace)
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
 
+// maxFillAfterMove leaves room for further saves, and for what the sizes of the slots omit: metadata and garbage.
+const maxFillAfterMove = 0.95
+
 // RestrictTargets keeps all slots from the excluded nodes. One that is low on space gets only a vacant slot that no other can take.
 func (p *Planner) RestrictTargets(excluded, lowOnSpace map[cluster.NodeID]bool) {
 	for id, n := range p.nodesByID {
@@ -25,10 +28,18 @@ func (p *Planner) PlanMoveForSpace(id cluster.GroupID, slot cluster.Slot) (clust
 	return p.planMove(id, slot, g.countInDomain(g.members[slot], slot))
 }
 
-// planMove needs a node with free space, whose failure domain has at most maxDomainCount other members.
+// HasSpaceForSlot reports whether a move may give the node a slot of the group. Unlike a replacement, a move can wait for space.
+func (p *Planner) HasSpaceForSlot(id cluster.NodeID, group cluster.GroupID) bool {
+	g := p.groups[group]
+	return g.byteCount == 0 || p.nodesByID[id].getFill(g.size) <= maxFillAfterMove
+}
+
+// planMove needs a node with space for the slot, whose failure domain has at most maxDomainCount other members.
 func (p *Planner) planMove(id cluster.GroupID, slot cluster.Slot, maxDomainCount int) (cluster.NodeID, bool) {
 	g := p.groups[id]
-	isTarget := func(n *node) bool { return !n.isLowOnSpace && g.countInDomain(n, slot) <= maxDomainCount }
+	isTarget := func(n *node) bool {
+		return !n.isLowOnSpace && p.HasSpaceForSlot(n.ID, id) && g.countInDomain(n, slot) <= maxDomainCount
+	}
 	return p.selectTarget(g, slot, isTarget, func(n *node) float64 { return p.getExcessFill(n, g.size) })
 }
 

@@ -43,20 +43,18 @@ func MergeCatalogEntry(t *state.Transaction, entry api.CatalogEntry) {
 	}
 	_, hasOwner := entry.FindOwner()
 	hasName := hasOwner || (api.ValidateAllocationName(entry.Name) == nil && !entry.HasProvisionalName())
-	// Any name but the original one was given by an adoption that the state lacks.
-	isAwaitingName := stored != nil && stored.HasProvisionalName() && stored.OriginalName != entry.Name
-	if stored != nil && (!isAwaitingName || !hasName) {
+	if stored != nil && !isLaterName(&entry, stored, hasName) {
 		return
 	}
-	record := state.AllocationRecord{Allocation: entry.Allocation}
+	record := state.AllocationRecord{Allocation: entry.Allocation, NameSerial: entry.NameSerial}
 	if record.CreatedAt.IsZero() {
 		record.CreatedAt = t.Now
 	}
 	switch holder := t.Allocations.Get(entry.Name); {
 	case !hasName:
-		record.Name = api.MakeProvisionalName(entry.ID)
+		record.Name, record.OriginalName, record.IsOverruled = api.MakeProvisionalName(entry.ID), entry.OverruledName, entry.OverruledName != ""
 		t.AssignName(record)
-	case holder == nil && len(t.ListDisplaced(entry.Name)) == 0:
+	case (holder == nil && len(t.ListDisplaced(entry.Name)) == 0) || (holder != nil && holder.ID == entry.ID):
 		t.AssignName(record)
 	default:
 		if holder != nil {
@@ -65,6 +63,36 @@ func MergeCatalogEntry(t *state.Transaction, entry api.CatalogEntry) {
 		displaceAllocation(t, record)
 		settleName(t, entry.Name)
 	}
+	if record.IsOverruled {
+		settleName(t, record.OriginalName)
+	}
+}
+
+// isLaterName reports whether an adoption that stored lacks has given entry its name.
+func isLaterName(entry *api.CatalogEntry, stored *state.AllocationRecord, hasName bool) bool {
+	if entry.NameSerial != stored.NameSerial {
+		return entry.NameSerial > stored.NameSerial
+	}
+	// Earlier releases gave an adoption no serial, so any name but the original one counts as adopted.
+	return hasName && stored.HasProvisionalName() && stored.OriginalName != entry.Name
+}
+
+// AdoptAllocation gives stored a free name, and overrules the other claimants of that name and of its original one.
+// It returns the entries of those.
+func AdoptAllocation(t *state.Transaction, stored *state.AllocationRecord, name string) (entries []api.CatalogEntry) {
+	for _, claimant := range slices.Concat(t.ListDisplaced(stored.OriginalName), t.ListDisplaced(name)) {
+		if claimant.ID == stored.ID || t.FindAllocation(claimant.ID).NameSerial == t.GetChangeSerial() {
+			continue
+		}
+		overruled := *claimant
+		overruled.NameSerial, overruled.IsOverruled = t.GetChangeSerial(), true
+		t.AssignName(overruled)
+		entries = append(entries, overruled.MakeCatalogEntry())
+	}
+	adopted := *stored
+	adopted.NameSerial, adopted.PredecessorSerial = t.GetChangeSerial(), t.FindPredecessorSerial(name)
+	t.RenameAllocation(&adopted, name)
+	return entries
 }
 
 func displaceAllocation(t *state.Transaction, record state.AllocationRecord) {
@@ -75,7 +103,7 @@ func displaceAllocation(t *state.Transaction, record state.AllocationRecord) {
 // settleName gives a free name to the only claimant that no other has succeeded. The predecessor was deleted, but its members
 // offer a tombstone only once they know that its final batch is committed. Unrelated claimants wait for an admin.
 func settleName(t *state.Transaction, name string) {
-	claimants := t.ListDisplaced(name)
+	claimants := slices.DeleteFunc(t.ListDisplaced(name), func(claimant *state.AllocationRecord) bool { return claimant.IsOverruled })
 	latest := slices.DeleteFunc(slices.Clone(claimants), func(earlier *state.AllocationRecord) bool {
 		return slices.ContainsFunc(claimants, func(later *state.AllocationRecord) bool { return later.PredecessorSerial == earlier.ID.Serial })
 	})

@@ -30,6 +30,11 @@ func CompleteNodeDelta(s *state.State, delta *api.MapDelta, from security.Peer) 
 			extra.Disks[peer] = *disk
 		}
 	}
+	for other, node := range s.Nodes {
+		if node.StateSerial != 0 && node.State != cluster.NodeRemoved && len(s.GroupsByNode[other]) == 0 {
+			extra.UngroupedNodes = append(extra.UngroupedNodes, node)
+		}
+	}
 	maps.DeleteFunc(extra.CatalogDigests, func(group cluster.GroupID, _ uint64) bool { return isWithheld(s.Groups[group]) })
 	// No map of an unfinished recovery lowers the counts that a node has recorded.
 	extra.Counters.NodeCount, extra.Counters.GroupCount = len(s.Nodes), countGroups(s)

@@ -31,7 +31,7 @@ func mergeOrigin(t *state.Transaction, from security.Peer, submission *api.Recor
 		t.ReplacedKeys.Put(hex.EncodeToString(from.PublicKey[:]), from.PublicKey[:])
 		return state.NewReplacedError(from.Role, from.Name)
 	}
-	if t.Header.LastGroupID != 0 {
+	if !mayAdoptOrigin(t) {
 		return api.NewError(api.ErrUnavailable,
 			"%s and the controllers belong to two clusters that were started from the same secrets; empty the data directories of the wrong one",
 			from)
@@ -53,9 +53,16 @@ func mergeOrigin(t *state.Transaction, from security.Peer, submission *api.Recor
 	return nil
 }
 
+func precedesFirstNode(t *state.Transaction) bool { return len(t.Base.Nodes)+len(t.Nodes.Pending) == 0 }
+
+// mayAdoptOrigin is also true after the restore of a backup of empty controllers, which has made LastGroupID leap.
+func mayAdoptOrigin(t *state.Transaction) bool {
+	return t.Header.LastGroupID == 0 || precedesFirstNode(t)
+}
+
 // PrecedesSubmission reports whether the state has no group, and has yet to merge the sender's origin. The sender's catalog and shards
 // then belong to a submission that began on another state, and would count as what this one has issued.
 func PrecedesSubmission(t *state.Transaction, sender security.Peer) bool {
 	record := t.Names.Get(state.FormatNameKey(sender.Role, sender.Name))
-	return t.Header.LastGroupID == 0 && (record == nil || !bytes.Equal(record.PublicKey, sender.PublicKey[:]))
+	return mayAdoptOrigin(t) && (record == nil || !bytes.Equal(record.PublicKey, sender.PublicKey[:]))
 }

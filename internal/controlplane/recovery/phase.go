@@ -57,6 +57,9 @@ const (
 	DenyKey
 )
 
+// DenyGrant answers that a key lacks a grant. Like a change of grants, it needs the key's latest record.
+const DenyGrant = ChangeGrants
+
 // confirmingOperations rely on having heard one of the CountRequiredRecorders of each change, or on less.
 const confirmingOperations = UseKeys | PauseRepair | DenyKey | UseGroups | ReplaceLaterMap | ReplaceCertificate | ReplaceDisk | ChangeGrants
 

@@ -39,8 +39,8 @@ func MergeTopology(t *state.Transaction, from security.Peer, submission *api.Rec
 		return false, err
 	}
 	hasBegun := mergePosition(t, submission.Progress)
-	if t.Header.Origin != previousOrigin {
-		markProvisionalKeys(t)
+	if isSameOrigin := t.Header.Origin == previousOrigin; !isSameOrigin || (hasBegun && precedesFirstNode(t)) {
+		markProvisionalKeys(t, isSameOrigin)
 	}
 	mergeNodes(t, cluster.NodeID(from.ID), submission)
 	MergeGroups(t, cluster.NodeID(from.ID), &submission.Topology)

@@ -39,6 +39,7 @@ func checkNodeIsInGroup(s *state.State, from caller, id cluster.GroupID) error {
 }
 
 func (c *controller) deleteAllocation(ctx context.Context, from caller, id *cluster.AllocationID) (*api.Empty, error) {
+	hasTombstone := false
 	err := c.writer.Write(ctx, func(t *state.Transaction) error {
 		if err := checkNodeIsInGroup(t.Base, from, id.Group); err != nil {
 			return err
@@ -47,10 +48,15 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 			return err
 		}
 		membership.DeleteAllocation(t, *id)
+		hasTombstone = t.Tombstones.Get(*id) != nil
 		return nil
 	})
 	// A node only completes a deletion that no client was told of.
 	if err == nil && from.kind != nodes {
+		// The members may not know yet that the final batch is committed, and a lost group has none.
+		if hasTombstone {
+			c.sendCatalogEntry(ctx, api.CatalogEntry{Allocation: api.Allocation{ID: *id}, IsDeleted: true})
+		}
 		err = c.syncCatalog(ctx)
 	}
 	return &api.Empty{}, err
@@ -65,6 +71,9 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 	}
 	if record != nil && from.maySee(c.mirror.State, record) {
 		return &record.Allocation, nil
+	}
+	if err := recovery.DenyGrant.CheckState(c.mirror.State); err != nil {
+		return nil, err
 	}
 	// A user learns only that its own allocation is gone, and nothing about other names.
 	if from.kind == users && !slices.ContainsFunc(from.key.Grants, func(grant api.Grant) bool { return grant.Name == *name }) {

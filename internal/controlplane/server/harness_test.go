@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -198,6 +199,8 @@ func (d *memoryDisk) WriteRecoveryRecords(records map[string][]byte) uint64 {
 
 // testNode is the control-plane side of a node. Nothing dials its address.
 type testNode struct {
+	// lastEntry is the last ReportRequest.CatalogEntry.
+	lastEntry atomic.Pointer[api.CatalogEntry]
 	*api.NodeClient
 	name, directory string
 	disk            memoryDisk
@@ -241,7 +244,12 @@ func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
 	}
 	node.NodeClient = client
 	c.t.Cleanup(client.Client.Close)
-	client.StartReporting(func(*api.ReportRequest) api.NodeReport { return node.buildReport(client.GetMap()) })
+	client.StartReporting(func(request *api.ReportRequest) api.NodeReport {
+		if request.CatalogEntry != nil {
+			node.lastEntry.Store(request.CatalogEntry)
+		}
+		return node.buildReport(client.GetMap())
+	})
 	return nil
 }
 

@@ -157,7 +157,9 @@ func (c *controller) getKey(_ context.Context, from caller, id *string) (*api.Ke
 	if stored == nil {
 		return nil, denyKey(s, *id)
 	}
-	return new(from.getVisibleKey(from.addDataGrants(s, updateGrantNames(s, *stored)))), nil
+	key := from.getVisibleKey(from.addDataGrants(s, updateGrantNames(s, *stored)))
+	key.MayLackGrants = !key.Admin && !recovery.DenyGrant.IsPermitted(s)
+	return &key, nil
 }
 
 // getVisibleKey keeps the secret only for a gateway, which needs it to verify signatures.
@@ -215,8 +217,10 @@ func updateGrantNames(s *state.State, key api.Key) api.Key {
 
 // denyKey returns the error for a key that s does not have as valid.
 func denyKey(s *state.State, id string) error {
-	return cmp.Or[error](recovery.CheckKeyCanBeDenied(s, id),
-		api.NewError(api.ErrNotFound, "access key %q is unknown or revoked", describeKeyID(id)))
+	if !security.IsAccessKeyID(id) {
+		return api.NewError(api.ErrNotFound, "access key ID is malformed; a key is selected by the ID in `ostraka key list`, and not by its name")
+	}
+	return cmp.Or[error](recovery.CheckKeyCanBeDenied(s, id), api.NewError(api.ErrNotFound, "access key %q is unknown or revoked", id))
 }
 
 // describeKeyID omits text that is no key ID, because it may be a secret that was pasted in place of one.

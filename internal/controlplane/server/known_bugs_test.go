@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,25 +47,4 @@ func TestKnownBugModifiedNodeRevokesAKey(t *testing.T) {
 	c.restartNodes(nodes...)()
 	require.ErrorIs(t, getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound, "the bug no longer shows")
 	t.Skip("known bug: a recovery accepts one node's unsigned record of a revocation")
-}
-
-func TestKnownBugImageFromBeforeTheFirstNodeKeepsTheKeysOfARevokedKey(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	second, directory, image := c.createKey(api.KeyOptions{Admin: true}), c.configs[0].DataDirectory, filepath.Join(t.TempDir(), "image")
-	c.stopAllControllers()
-	require.NoError(t, os.CopyFS(image, os.DirFS(directory)))
-	c.restartControllersWithout(nil)
-	nodes := c.startNodes(cluster.MemberCount)
-	revoker := c.connectKey(second, c.addresses...)
-	waitUntil(t, func() bool { return revoker.RevokeKey(t.Context(), c.secrets.AdminKey.ID) == nil })
-	closeNodes(nodes)
-	c.stopAllControllers()
-	require.NoError(t, os.RemoveAll(directory))
-	require.NoError(t, os.Rename(image, directory))
-	c.restartControllersWithout(nil)
-	created := c.createKey(api.KeyOptions{Admin: true})
-	c.restartNodes(nodes...)()
-	require.NoError(t, c.tryKey(created), "the bug no longer shows")
-	t.Skip("known bug: an image without nodes needs no verifier, and its recovery keeps the keys that a revoked key has created")
 }

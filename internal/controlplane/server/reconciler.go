@@ -168,7 +168,7 @@ func (r *reconciler) followHandovers(ctx context.Context, begun *membership.Step
 func (c *controller) listMembershipFindings(inputs *health.StatusInputs) []api.Finding {
 	waits := &membership.Waits{
 		View: inputs.View, Evidence: inputs.Evidence, Reachability: *inputs.Reachability,
-		IsRepairPaused: c.health.GetMaintenance().IsRepairPaused,
+		IsRepairPaused: c.health.GetMaintenance().IsRepairPaused, Usage: c.health.Overview.GetUsage(),
 	}
 	if failed := c.failedNodes.Load(); failed != nil {
 		waits.Failed = *failed

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
@@ -181,4 +182,60 @@ func TestRevocationIsAcknowledgedWhileAQuarterOfTheNodesIsDown(t *testing.T) {
 	require.ErrorIs(t, c.tryKey(key), api.ErrUnavailable)
 	startRecorders()
 	require.ErrorIs(t, c.tryKey(key), api.ErrPermission)
+}
+
+func TestRevocationByNameIsNotCalledRevoked(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	key := c.createKey(api.KeyOptions{Name: "alice"})
+	require.ErrorContains(t, c.admin.RevokeKey(t.Context(), "alice"), "not by its name")
+	require.NoError(t, c.tryKey(key))
+}
+
+func TestOutdatedNodesDenyNoAcknowledgedGrant(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(4 + largeClusterRecorderCount)
+	film, key := c.createAllocation("film"), c.createKeyForAllocations("other")
+	startRecorders := c.hideChange(nodes, 4, func() error { return c.setGrant(key, film.Name, api.AccessRead) })
+	user := c.connectKey(key, c.addresses...)
+	peer := security.Peer{Role: security.RoleAccessKey, Name: key.ID, PublicKey: [32]byte(key.DerivePublicKey())}
+	require.ErrorIs(t, nodes[0].AuthorizePeer(t.Context(), peer, film.ID, api.AccessRead), api.ErrUnavailable)
+	require.ErrorIs(t, getError(user.ResolveAllocation(newShortContext(t), film.Name)), api.ErrUnavailable)
+	startRecorders()
+	require.NoError(t, nodes[0].AuthorizePeer(t.Context(), peer, film.ID, api.AccessRead))
+	require.ErrorIs(t, nodes[0].AuthorizePeer(t.Context(), peer, film.ID, api.AccessWrite), api.ErrPermission)
+}
+
+func TestRecoveryKeepsTheDrainOfANodeWithoutAGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.MemberCount + 1)
+	c.configs[0].RestoreFrom = c.writeBackup()
+	spare := nodes[cluster.MemberCount]
+	spare.Close()
+	require.NoError(t, c.admin.DrainNode(t.Context(), api.DrainRequest{Name: spare.name}))
+	c.wipeControllersWithout(nodes)
+	c.restartNodes(nodes...)()
+	listed, err := c.admin.ListNodes(t.Context())
+	require.NoError(t, err)
+	for _, node := range listed {
+		require.Equal(t, node.Name == spare.name, node.State == cluster.NodeDraining, node.Name)
+	}
+}
+
+func TestMembersGetATombstoneBeforeTheDeletionIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.MemberCount)
+	hasNoEntry := func(node *testNode) bool { return node.lastEntry.Load() == nil }
+	// The controller gives up a round that takes too long, as on an overloaded machine.
+	film := c.createAllocation("film")
+	waitUntil(t, func() bool {
+		require.NoError(t, c.admin.DeleteAllocation(t.Context(), film))
+		return len(slices.DeleteFunc(slices.Clone(nodes), hasNoEntry)) >= cluster.WriteQuorum
+	})
+	for _, node := range slices.DeleteFunc(nodes, hasNoEntry) {
+		require.Equal(t, api.CatalogEntry{Allocation: api.Allocation{ID: film.ID}, IsDeleted: true}, *node.lastEntry.Load())
+	}
 }

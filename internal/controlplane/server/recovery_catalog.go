@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"slices"
@@ -17,7 +18,7 @@ func (c *controller) listCatalog(_ context.Context, from caller, query *api.Cata
 	var entries []api.CatalogEntry
 	err := etcdmember.ReadState(c.mirror, func(s *state.State) error {
 		for _, record := range s.AllocationsByGroup[query.Group] {
-			entries = append(entries, api.CatalogEntry{Allocation: record.Allocation})
+			entries = append(entries, record.MakeCatalogEntry())
 		}
 		for id := range s.Tombstones[query.Group] {
 			entries = append(entries, api.CatalogEntry{Allocation: api.Allocation{ID: id}, IsDeleted: true})
@@ -47,10 +48,13 @@ func (c *controller) adoptAllocation(ctx context.Context, _ caller, request *api
 	if err := api.ValidateAllocationName(request.Name); err != nil {
 		return nil, err
 	}
+	var adopted api.CatalogEntry
+	var overruled []api.CatalogEntry
 	err := c.writer.Write(ctx, func(t *state.Transaction) error {
 		stored, holder := t.Allocations.Get(request.ProvisionalName), t.Allocations.Get(request.Name)
 		switch {
 		case holder != nil && api.MakeProvisionalName(holder.ID) == request.ProvisionalName:
+			adopted = holder.MakeCatalogEntry()
 			return nil // The request is a repetition.
 		case stored == nil:
 			return api.NewError(api.ErrNotFound, "allocation %.80q", request.ProvisionalName)
@@ -59,13 +63,42 @@ func (c *controller) adoptAllocation(ctx context.Context, _ caller, request *api
 		case holder != nil:
 			return api.NewError(api.ErrAlreadyExists, "allocation %q", request.Name)
 		}
-		adopted := *stored
-		adopted.PredecessorSerial = t.FindPredecessorSerial(request.Name)
-		t.RenameAllocation(&adopted, request.Name)
+		overruled = recovery.AdoptAllocation(t, stored, request.Name)
+		adopted = t.Allocations.Get(request.Name).MakeCatalogEntry()
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	// A claimant whose members miss the adoption only makes a recovery ask the admin again.
+	for _, entry := range overruled {
+		c.sendCatalogEntry(ctx, entry)
+	}
+	if err := c.checkRecorderCount(c.sendCatalogEntry(ctx, adopted), cluster.WriteQuorum); err != nil {
+		return nil, err
+	}
 	return &api.Empty{}, c.syncCatalog(ctx)
+}
+
+// sendCatalogEntry returns how many members have synced entry, and waits for no more than a write quorum.
+// By themselves they copy the catalog only seconds after a change.
+func (c *controller) sendCatalogEntry(ctx context.Context, entry api.CatalogEntry) (syncedCount int) {
+	// A node drops the requests that exceed its queue.
+	mutex := &c.syncRounds.entryMutexes[entry.ID.Serial%uint64(len(c.syncRounds.entryMutexes))]
+	mutex.Lock()
+	defer mutex.Unlock()
+	requests := map[cluster.NodeID]*api.ReportRequest{}
+	c.mirror.Mutex.RLock()
+	for _, member := range cmp.Or(c.mirror.State.Groups[entry.ID.Group], new(cluster.Group)).Members {
+		if member.Node != 0 && c.mayRecord(c.mirror.State, member.Node) {
+			requests[member.Node] = &api.ReportRequest{IsRepairOnly: true, CatalogEntry: &entry}
+		}
+	}
+	c.mirror.Mutex.RUnlock()
+	for _, report := range c.health.Reports.CollectFirstReports(ctx, requests, cluster.WriteQuorum).Reports {
+		if !report.LacksCatalogEntry {
+			syncedCount++
+		}
+	}
+	return syncedCount
 }

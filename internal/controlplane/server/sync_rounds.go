@@ -26,6 +26,8 @@ const maxRecorderWait = 1200 * time.Millisecond
 type syncRounds struct {
 	// all and growth wait for every running node, join for more than a verification leaves unreported, and catalog for CountCatalogRecorders.
 	all, growth, join, catalog sharedRound
+	// entryMutexes bound the concurrent rounds of sendCatalogEntry.
+	entryMutexes [16]sync.Mutex
 	// syncedGroupID is a LastGroupID that a catalog round has synced.
 	syncedGroupID atomic.Uint32
 }
@@ -61,13 +63,17 @@ func (c *controller) runSyncRound(ctx context.Context, shared *sharedRound, requ
 	return shared.recorders
 }
 
-// listSyncRequests omits the nodes without a heartbeat, whose registrations may wait for this round.
+// mayRecord is false for a node without a heartbeat, whose registration may wait for the round.
+func (c *controller) mayRecord(s *state.State, id cluster.NodeID) bool {
+	// A missing lease counts as up, because a new leader resets the leases after its first heartbeats.
+	node, leaseEnd := state.Process{Role: security.RoleNode, ID: uint32(id)}, time.Now().Add(health.DisconnectTimeout)
+	return c.health.Overview.HasHeartbeat(node) && c.health.Liveness.IsUp(node, true, leaseEnd) && s.RemovedNodes[id] == nil
+}
+
 func (c *controller) listSyncRequests(s *state.State) map[cluster.NodeID]*api.ReportRequest {
-	requests, leaseEnd := map[cluster.NodeID]*api.ReportRequest{}, time.Now().Add(health.DisconnectTimeout)
+	requests := map[cluster.NodeID]*api.ReportRequest{}
 	for id := range s.Nodes {
-		// A missing lease counts as up, because a new leader resets the leases after its first heartbeats.
-		node := state.Process{Role: security.RoleNode, ID: uint32(id)}
-		if c.health.Overview.HasHeartbeat(node) && c.health.Liveness.IsUp(node, true, leaseEnd) && s.RemovedNodes[id] == nil {
+		if c.mayRecord(s, id) {
 			requests[id] = &api.ReportRequest{IsRepairOnly: true, SyncsRecords: true}
 		}
 	}

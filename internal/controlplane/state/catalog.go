@@ -51,7 +51,7 @@ func (t *Transaction) AssignName(record AllocationRecord) {
 // RenameAllocation requires that name is free.
 func (t *Transaction) RenameAllocation(stored *AllocationRecord, name string) {
 	renamed := *stored
-	renamed.Name, renamed.OriginalName = name, ""
+	renamed.Name, renamed.OriginalName, renamed.IsOverruled = name, "", false
 	t.AssignName(renamed)
 }
 

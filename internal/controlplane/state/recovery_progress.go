@@ -45,6 +45,14 @@ type RecoveryProgress struct {
 	GroupCount int `json:"group_count,omitempty"`
 }
 
+// KeyMark identifies the keys that a revoked admin key may have created.
+type KeyMark struct {
+	// Serial is that of those keys.
+	Serial uint64 `json:"serial"`
+	// AdminKeyIDs has the admin keys that were valid then, if the state shared its origin with the nodes. It is immutable.
+	AdminKeyIDs []string `json:"admin_key_ids,omitempty"`
+}
+
 // Discard is an admin's permission for one process to erase its data of a group.
 type Discard struct {
 	Group cluster.GroupID `json:"group"`

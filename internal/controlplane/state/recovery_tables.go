@@ -132,14 +132,14 @@ func (s *State) applyRecoveryRecord(table, name string, value []byte) error {
 func (s *State) applyTombstone(record *tombstoneRecord) {
 	if id := record.AllocationID; s.Tombstones[id.Group][id] == nil {
 		s.Tombstones.insert(id.Group, id, record)
-		s.toggleCatalogDigest(api.Allocation{ID: id})
+		s.toggleCatalogDigest(api.CatalogEntry{Allocation: api.Allocation{ID: id}})
 	}
 	s.deletedSerials[record.Name] = max(s.deletedSerials[record.Name], record.Serial)
 }
 
 // toggleCatalogDigest adds an entry to its group's digest, or removes one that is in it.
-func (s *State) toggleCatalogDigest(allocation api.Allocation) {
-	s.CatalogDigests[allocation.ID.Group] ^= (&api.CatalogEntry{Allocation: allocation}).GetFingerprint()
+func (s *State) toggleCatalogDigest(entry api.CatalogEntry) {
+	s.CatalogDigests[entry.ID.Group] ^= entry.GetFingerprint()
 }
 
 // ListCatalogDigests returns the digest of each group of node.

@@ -64,6 +64,8 @@ type Header struct {
 	ProvisionalProofs map[cluster.NodeID]ProvisionalProof `json:"provisional_proofs,omitempty"`
 	// AbsenceLimit bounds the nodes that may miss an acknowledged loss of access. It is 0 until a node joins.
 	AbsenceLimit int `json:"absence_limit,omitempty"`
+	// KeyMark is zero unless a state without nodes has begun a recovery.
+	KeyMark KeyMark `json:"key_mark,omitzero"`
 }
 
 // AllocationRecord is an entry of the catalog.
@@ -72,6 +74,19 @@ type AllocationRecord struct {
 	RequestID uint64 `json:"request_id"`
 	// OriginalName is set on a recovered allocation that has a provisional name because another claims this one too.
 	OriginalName string `json:"original_name,omitempty"`
+	// IsOverruled means that an admin has adopted another claimant of OriginalName, so only an adoption renames this one.
+	IsOverruled bool `json:"is_overruled,omitempty"`
+	// NameSerial is that of api.CatalogEntry.
+	NameSerial uint64 `json:"name_serial,omitempty"`
+}
+
+// MakeCatalogEntry returns what the members keep of the record.
+func (r *AllocationRecord) MakeCatalogEntry() api.CatalogEntry {
+	entry := api.CatalogEntry{Allocation: r.Allocation, NameSerial: r.NameSerial}
+	if r.IsOverruled {
+		entry.OverruledName = r.OriginalName
+	}
+	return entry
 }
 
 // KeyRecord stays after a revocation, without its secret, so that a delayed creation cannot restore the key.
@@ -330,7 +345,7 @@ func (s *State) removeGroup(id cluster.GroupID) (groupNodes []cluster.NodeID) {
 func (s *State) insertAllocation(record *AllocationRecord) {
 	s.Allocations.ReplaceOrInsert(record)
 	s.AllocationsByGroup.insert(record.ID.Group, record.ID, record)
-	s.toggleCatalogDigest(record.Allocation)
+	s.toggleCatalogDigest(record.MakeCatalogEntry())
 	delete(s.ProvisionalAllocations, record.ID)
 	if record.HasProvisionalName() {
 		s.ProvisionalAllocations[record.ID] = record
@@ -345,7 +360,7 @@ func (s *State) removeAllocation(name string) {
 			delete(s.AllocationsByGroup[record.ID.Group], record.ID)
 			delete(s.ProvisionalAllocations, record.ID)
 		}
-		s.toggleCatalogDigest(record.Allocation)
+		s.toggleCatalogDigest(record.MakeCatalogEntry())
 		s.Changes.append(Change{revision: s.Revision, DeletedAllocation: &record.Allocation})
 	}
 }

@@ -41,11 +41,8 @@ func readStoredEntries(reader kv.Reader, group cluster.GroupID) map[cluster.Allo
 	if group != 0 {
 		prefix = binary.BigEndian.AppendUint32(slices.Clone(prefix), uint32(group))
 	}
-	for key, value := range kv.ScanPrefix(reader, prefix) {
-		var entry api.CatalogEntry
-		if err := json.Unmarshal(value, &entry); err != nil {
-			panic(fmt.Sprintf("stored catalog entry %x: %v", key, err)) // The store has verified its checksum.
-		}
+	for _, value := range kv.ScanPrefix(reader, prefix) {
+		entry := decodeCatalogEntry(value)
 		entries[entry.ID] = entry
 	}
 	return entries
@@ -92,7 +89,7 @@ func (c *catalogCopy) updateGroup(group cluster.GroupID, update func(entries map
 	c.digests[group] = 0
 	for id, entry := range updated {
 		c.digests[group] ^= entry.GetFingerprint()
-		if previous, isStored := stored[id]; !isStored || previous.Name != entry.Name {
+		if previous, isStored := stored[id]; !isStored || previous.GetFingerprint() != entry.GetFingerprint() {
 			mutations = append(mutations, encodeCatalogEntry(entry))
 		}
 	}
@@ -101,20 +98,32 @@ func (c *catalogCopy) updateGroup(group cluster.GroupID, update func(entries map
 	}
 }
 
+func decodeCatalogEntry(value []byte) (entry api.CatalogEntry) {
+	if err := json.Unmarshal(value, &entry); err != nil {
+		panic(fmt.Sprintf("stored catalog entry %q: %v", value, err)) // The store has verified its checksum.
+	}
+	return entry
+}
+
 func encodeCatalogEntry(entry api.CatalogEntry) kv.Mutation {
 	value, _ := json.Marshal(entry) // The time was decoded from JSON or from Unix milliseconds.
 	return kv.Mutation{Key: makeCatalogKey(entry.ID), Value: value}
 }
 
-// addEntry leaves a known allocation as it is, because that may be deleted or renamed by now.
+// addEntry replaces only an entry that it supersedes, because a known allocation may be deleted or renamed by now.
 func (c *catalogCopy) addEntry(entry api.CatalogEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.store.Get(makeCatalogKey(entry.ID)) != nil {
-		return
+	digestChange := entry.GetFingerprint()
+	if value := c.store.Get(makeCatalogKey(entry.ID)); value != nil {
+		stored := decodeCatalogEntry(value)
+		if !entry.Supersedes(&stored) {
+			return
+		}
+		digestChange ^= stored.GetFingerprint()
 	}
 	if digest, isCompared := c.digests[entry.ID.Group]; isCompared {
-		c.digests[entry.ID.Group] = digest ^ entry.GetFingerprint()
+		c.digests[entry.ID.Group] = digest ^ digestChange
 	}
 	c.store.Write([]kv.Mutation{encodeCatalogEntry(entry)})
 }
@@ -149,18 +158,25 @@ func (c *catalogCopy) synchronizeGroup(ctx context.Context, client *api.NodeClie
 			return err
 		}
 		own, isOwn := unknown[entry.ID]
-		isDeletionNew := own.IsDeleted && !entry.IsDeleted
+		isOwnLater := own.Supersedes(&entry)
 		isNameNew := entry.HasProvisionalName() && own.Name != "" && own.Name != entry.Name
-		if !isOwn || (!isDeletionNew && !isNameNew) {
+		if !isOwn || (!isOwnLater && !isNameNew) {
 			delete(unknown, entry.ID)
 		}
-		if !isDeletionNew {
+		if !isOwnLater {
 			listed[entry.ID] = entry
 		}
 	}
 	if err := client.SubmitCatalog(ctx, slices.Collect(maps.Values(unknown))); err != nil {
 		return err
 	}
-	c.updateGroup(group, func(entries map[cluster.AllocationID]api.CatalogEntry) { maps.Copy(entries, listed) })
+	c.updateGroup(group, func(entries map[cluster.AllocationID]api.CatalogEntry) {
+		for id, entry := range listed {
+			// The controllers may have sent a later entry since the listing.
+			if stored := entries[id]; !stored.Supersedes(&entry) {
+				entries[id] = entry
+			}
+		}
+	})
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 const (
@@ -80,4 +81,15 @@ func (s *server) followCatalog(ctx context.Context) {
 		case <-retry:
 		}
 	}
+}
+
+// syncCatalogEntry answers ReportRequest.CatalogEntry.
+func (s *server) syncCatalogEntry(entry api.CatalogEntry) (isSynced bool) {
+	s.gate.run(func() {
+		if !s.node.HasLeft(entry.ID.Group) {
+			s.catalog.addEntry(entry)
+			isSynced = s.disk.tryFlush() == nil
+		}
+	})
+	return isSynced
 }

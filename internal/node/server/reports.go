@@ -44,6 +44,9 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 	if len(request.LostBlobs) > 0 {
 		return s.findFilesOfLostBlobs(request.LostBlobs)
 	}
+	if request.CatalogEntry != nil {
+		return api.NodeReport{LacksCatalogEntry: !s.syncCatalogEntry(*request.CatalogEntry)}
+	}
 	probes := s.startProbes(request)
 	s.gate.run(func() {
 		isReady, filesErr := s.node.IsReady(), s.fileCheck.loadResult(s.disk.store.CheckFiles)

@@ -1,0 +1,11 @@
+# A backup of empty controllers admitted no node
+
+Found by independent tests, by models: `operator_backup_of_empty_controllers_admits_no_node`.
+
+**How it showed.** A daily backup ran while the controllers were empty. After its restore, each node was refused as part of "two clusters".
+
+**Cause.** A restore makes the last group ID leap, and a state with such an ID counted as having groups of its own.
+
+**Fix.** A state without any node takes the origin of the first one with data. Its keys are [provisional](image-kept-keys-of-revoked-key.md), like those of empty controllers.
+
+**Test.** `TestBackupOfEmptyControllersRecoversFromTheNodes`.
