@@ -299,6 +299,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The controllers relied on a state that lacked an acknowledged change](recorders-and-verifiers.md)
 - [A revocation needed all but three nodes](revocation-needed-all-but-three-nodes.md)
 - [A recovery ended without a new group](recovery-ended-without-a-new-group.md)
+- [A lost data group that no file used kept the status degraded](unused-lost-data-group-stayed-degraded.md)
+- [A readable copy of a spread file was named as lost](readable-spread-copy-named-as-lost.md)
 - [A drain filled the other nodes](drain-filled-nodes.md)
 - [A revocation by name answered that the key may be revoked](revocation-by-name.md)
 - [A command stopped at its first unacknowledged change](command-stopped-at-unknown-outcome.md)
@@ -340,6 +342,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
 - Open: [The files of a lost data group are deleted: the status stays `degraded`](open-spread-lost-data-group-stays-degraded.md)
 - Open: [A spread file shares only the intact stripes of a damaged one: the status names it as lost](open-spread-readable-copy-is-named-as-lost.md)
+- Open: [Three members of a data group are full: pruning stops](open-spread-full-members-block-pruning.md)
 - Open: [Hundreds of files are closed at once on a mount: its memory exceeds its limits](open-stress-concurrent-saves-exceed-mount-memory.md)
 - Open: [Over 64 MiB of small random writes precede one save: it downloads the file many times](open-stress-random-writes-make-close-download-file-many-times.md)
 - Open: [A file with thousands of extents gets many small saves: their metadata fills the disks, outside the total quota](open-stress-range-saves-fill-disks-beyond-total-quota.md)

@@ -10,4 +10,4 @@ No later reference can cover them, because it takes its extents from existing on
 
 **Tests.** `TestLostStripeConcernsOnlyTheFilesThatCoverIt`, and the mutant `covered-loss-is-dismissed`.
 
-**Not fixed.** A data allocation keeps each blob as a whole file, and reports its losses by blob. So the owner of a spread file still names each range of a blob with a lost stripe.
+Spread files have [their own entry](readable-spread-copy-named-as-lost.md).

@@ -56,4 +56,14 @@ type LostBlobs struct {
 	Paths []string             `json:"paths"`
 	// Locations has the data allocations that have lost every blob.
 	Locations []cluster.AllocationID `json:"locations,omitempty"`
+	// Stripes narrows the loss of some of Paths. The other blobs count as lost entirely.
+	Stripes []LostStripes `json:"stripes,omitempty"`
+}
+
+// LostStripes has the stripes in [First, End) of the blob with Path.
+type LostStripes struct {
+	Allocation cluster.AllocationID `json:"allocation"`
+	Path       string               `json:"path"`
+	First      uint32               `json:"first"`
+	End        uint32               `json:"end"`
 }

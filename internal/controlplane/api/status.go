@@ -29,6 +29,8 @@ type ReportRequest struct {
 	UsageGroups []cluster.GroupID `json:"usage_groups,omitempty"`
 	// LostBlobs asks for the UnrebuildableFiles and Losses that these blobs cause in their owners, and for nothing else.
 	LostBlobs []LostBlobs `json:"lost_blobs,omitempty"`
+	// DismissedStripes ends the repair of these stripes, which no file covers, and asks for nothing else.
+	DismissedStripes []LostStripes `json:"dismissed_stripes,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.
@@ -118,6 +120,12 @@ type NodeReport struct {
 	Usage map[cluster.GroupID]GroupUsage `json:"usage,omitempty"`
 	// Findings has what only this node can know, such as the state of its disk.
 	Findings []Finding `json:"findings,omitempty"`
+	// LostStripes has every range of each blob that it names.
+	LostStripes []LostStripes `json:"lost_stripes,omitempty"`
+	// UncoveredPaths answers LostBlobs with the blobs that files refer to, but only outside their lost stripes.
+	UncoveredPaths []string `json:"uncovered_paths,omitempty"`
+	// UnusedLocations has the LostBlobs.Locations that no file refers to.
+	UnusedLocations []cluster.AllocationID `json:"unused_locations,omitempty"`
 	// LacksCatalogEntry means that the node could not sync ReportRequest.CatalogEntry.
 	LacksCatalogEntry bool `json:"lacks_catalog_entry,omitempty"`
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -12,7 +13,9 @@ import (
 
 // attributeLostBlobs replaces, in the reports of a finished round, the lost blobs of data allocations by the files of their owners.
 // It asks one member of each owner. If that does not answer, or finds no file, the blobs stay.
-func (m *Monitor) attributeLostBlobs(ctx context.Context, answers *Round) {
+// It returns the lost data allocations that no file refers to.
+func (m *Monitor) attributeLostBlobs(ctx context.Context, answers *Round) (unusedLocations []cluster.AllocationID) {
+	dismissals := map[cluster.NodeID]*api.ReportRequest{}
 	owners := map[cluster.AllocationID]cluster.AllocationID{}
 	requests := etcdmember.ReadState(m.mirror, func(s *state.State) map[cluster.NodeID]*api.ReportRequest {
 		return makeLostBlobRequests(s, answers, owners)
@@ -21,7 +24,12 @@ func (m *Monitor) attributeLostBlobs(ctx context.Context, answers *Round) {
 		isReplaced := func(data cluster.AllocationID) bool {
 			return slices.ContainsFunc(resolved.Losses, func(losses api.AllocationLosses) bool { return losses.Allocation == owners[data] })
 		}
-		for _, report := range answers.Reports {
+		unusedLocations = append(unusedLocations, resolved.UnusedLocations...)
+		for node, report := range answers.Reports {
+			if dismissed := removeUncoveredBlobs(report.NodeReport, resolved.UncoveredPaths); dismissed != nil {
+				dismissals[node] = cmp.Or(dismissals[node], new(api.ReportRequest))
+				dismissals[node].DismissedStripes = append(dismissals[node].DismissedStripes, dismissed...)
+			}
 			report.Losses = slices.DeleteFunc(report.Losses, func(losses api.AllocationLosses) bool { return isReplaced(losses.Allocation) })
 			report.UnrebuildableFiles = slices.DeleteFunc(report.UnrebuildableFiles, func(file api.UnrebuildableFile) bool {
 				return isReplaced(file.AllocationID)
@@ -31,6 +39,60 @@ func (m *Monitor) attributeLostBlobs(ctx context.Context, answers *Round) {
 		report.Losses = append(report.Losses, resolved.Losses...)
 		report.UnrebuildableFiles = append(report.UnrebuildableFiles, resolved.UnrebuildableFiles...)
 	}
+	m.Reports.CollectReports(ctx, dismissals)
+	return unusedLocations
+}
+
+// removeUncoveredBlobs takes the blobs with these paths out of a data member's report, and returns their lost stripes.
+func removeUncoveredBlobs(report *api.NodeReport, paths []string) (removed []api.LostStripes) {
+	for _, lost := range report.LostStripes {
+		if slices.Contains(paths, lost.Path) {
+			removed = append(removed, lost)
+			report.Scrub.UnreplacedFragments -= min(uint64(lost.End-lost.First), report.Scrub.UnreplacedFragments)
+		}
+	}
+	report.UnrebuildableFiles = slices.DeleteFunc(report.UnrebuildableFiles, func(file api.UnrebuildableFile) bool {
+		isRemoved := slices.ContainsFunc(removed, func(lost api.LostStripes) bool { return isSameBlob(lost, file) })
+		for index := range report.Losses {
+			if losses := &report.Losses[index]; isRemoved && losses.Allocation == file.AllocationID {
+				losses.LostFiles = max(losses.LostFiles-1, 0)
+			}
+		}
+		return isRemoved
+	})
+	return removed
+}
+
+func isSameBlob(lost api.LostStripes, file api.UnrebuildableFile) bool {
+	return lost.Allocation == file.AllocationID && lost.Path == file.Path
+}
+
+// listLostStripes returns the ranges that any member reports of the data allocation. It omits a blob that one names without ranges.
+func listLostStripes(answers *Round, id cluster.AllocationID) (stripes []api.LostStripes) {
+	isWhole := map[string]bool{}
+	for _, report := range answers.Reports {
+		for _, lost := range report.LostStripes {
+			if lost.Allocation == id && !slices.Contains(stripes, lost) {
+				stripes = append(stripes, lost)
+			}
+		}
+		for _, file := range report.UnrebuildableFiles {
+			if file.AllocationID == id && !slices.ContainsFunc(report.LostStripes, func(lost api.LostStripes) bool { return isSameBlob(lost, file) }) {
+				isWhole[file.Path] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(stripes, func(lost api.LostStripes) bool { return isWhole[lost.Path] })
+}
+
+// listDispensableGroups returns the groups that have no allocation but unusedLocations.
+func listDispensableGroups(view *state.Topology, unusedLocations []cluster.AllocationID) map[cluster.GroupID]bool {
+	counts, isDispensable := map[cluster.GroupID]int{}, map[cluster.GroupID]bool{}
+	for _, location := range unusedLocations {
+		counts[location.Group]++
+		isDispensable[location.Group] = counts[location.Group] == view.AllocationCounts[location.Group]
+	}
+	return isDispensable
 }
 
 // makeLostBlobRequests adds to owners the data allocations that it asks about.
@@ -60,7 +122,7 @@ func makeLostBlobRequests(
 		named = slices.Compact(named)
 		if record := s.GetAllocationByID(id); record != nil && s.GetOwner(record) != record && len(named) >= lostCounts[id] {
 			request := loadRequest(record)
-			request.Paths = append(request.Paths, named...)
+			request.Paths, request.Stripes = append(request.Paths, named...), append(request.Stripes, listLostStripes(answers, id)...)
 		}
 	}
 	for record := range s.ScanDataAllocations {

@@ -28,6 +28,8 @@ type StatusInputs struct {
 	gatewaysOfFollowers map[string]bool
 	// hungNodes marks the nodes whose heartbeats report a hung disk.
 	hungNodes map[cluster.NodeID]bool
+	// dispensableGroups marks the lost data groups in which no file has content.
+	dispensableGroups map[cluster.GroupID]bool
 	// gatewayChecks is the result of checkGateways.
 	gatewayChecks *Round
 	// clientViews caches the result of listClientViews.
@@ -68,7 +70,7 @@ func (m *Monitor) gatherStatusInputs(ctx context.Context) (inputs *StatusInputs,
 		return nil, err
 	}
 	inputs.Evidence.excludeExpiringFragments()
-	m.attributeLostBlobs(ctx, inputs.Evidence.First)
+	inputs.dispensableGroups = listDispensableGroups(inputs.View, m.attributeLostBlobs(ctx, inputs.Evidence.First))
 	inputs.gatewayChecks = <-gatewayChecks
 	inputs.gateways, inputs.refusals = m.listHeardGateways(), m.Refusals.ListCauses()
 	inputs.gatewayReports = m.getGatewayReports(inputs.gateways)

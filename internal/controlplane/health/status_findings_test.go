@@ -18,13 +18,14 @@ import (
 
 // statusScenario holds the inputs of a status without any process. Its nodes have the IDs from 1, and start without a fault.
 type statusScenario struct {
-	view           *state.Topology
-	reports        *Round
-	confirmation   *Round
-	gateways       []*cluster.Gateway
-	gatewayReports map[string]api.GatewayReport
-	gatewayProbes  map[string][]api.Probe
-	gatewayCheck   *api.NodeReport
+	dispensableGroups map[cluster.GroupID]bool
+	view              *state.Topology
+	reports           *Round
+	confirmation      *Round
+	gateways          []*cluster.Gateway
+	gatewayReports    map[string]api.GatewayReport
+	gatewayProbes     map[string][]api.Probe
+	gatewayCheck      *api.NodeReport
 	// refreshes are those that a follower reports.
 	refreshes []etcdmember.MapRefresh
 	// groupReports has what each slot reports, in every group.
@@ -109,6 +110,7 @@ func (s *statusScenario) buildStatus() *api.Status {
 	evidence.excludeExpiringFragments()
 	b := &statusBuilder{&api.Status{}, &StatusInputs{
 		View: s.view, Evidence: evidence, gateways: s.gateways, gatewayReports: maps.Clone(s.gatewayReports),
+		dispensableGroups: s.dispensableGroups,
 	}}
 	b.controllerReports = map[string]*etcdmember.ControllerReport{"follower": {Refreshes: s.refreshes}}
 	// Each gateway has the ID 0.

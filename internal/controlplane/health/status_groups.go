@@ -44,7 +44,13 @@ func (b *statusBuilder) summarizeGroups() {
 		if group.Incoming.Node != 0 || len(group.Former) > 0 {
 			b.MovingGroups++
 		}
-		if allocationCount := b.View.AllocationCounts[id]; allocationCount > 0 {
+		if b.dispensableGroups[id] {
+			b.addFindings(api.Finding{
+				Kind: findingVacantSlot, Severity: api.HealthHealthy, Subject: fmt.Sprint("group ", id),
+				Description: "is a data group that has lost 5 members; no file has content there, and new saves avoid it",
+				NextStep:    "none is needed; its members free their fragments once the spread allocations that used it are deleted",
+			})
+		} else if allocationCount := b.View.AllocationCounts[id]; allocationCount > 0 {
 			summary := b.Evidence.Groups[id].Summarize()
 			b.addBacklog(totals, group, &summary, allocationCount)
 			b.checkQuorums(group, &summary)

@@ -72,3 +72,40 @@ func (r *Rebuilder) dismissUncoveredLosses(allocation cluster.AllocationID, blob
 		r.Replicas.WithReplica(allocation, func(locked *replica.Replica) { locked.DismissMissing(blob, losses.findBlob(blob).countStripes()) })
 	}
 }
+
+// StripeLoss has the lost stripes of a blob in [First, End).
+type StripeLoss struct {
+	Allocation cluster.AllocationID
+	Blob       cluster.UniqueID
+	First, End uint32
+}
+
+// ListStripeLosses omits each allocation with over MaxUnrebuildableFiles ranges. It reads only memory.
+func (r *Rebuilder) ListStripeLosses() (losses []StripeLoss) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for allocation, stalled := range r.stalledRebuilds {
+		for index := 0; index < len(stalled.losses) && len(stalled.losses) <= MaxUnrebuildableFiles; index++ {
+			lost := stalled.losses[index]
+			losses = append(losses, StripeLoss{allocation, lost.blob, lost.first, lost.end})
+		}
+	}
+	return losses
+}
+
+// DismissStripeLosses is dismissUncoveredLosses for a data allocation, of which only the owner has the references.
+// It takes all lost ranges of each blob.
+func (r *Rebuilder) DismissStripeLosses(losses []StripeLoss) {
+	byAllocation := map[cluster.AllocationID]lossList{}
+	for _, lost := range losses {
+		byAllocation[lost.Allocation] = append(byAllocation[lost.Allocation], lostStripes{blob: lost.Blob, first: lost.First, end: lost.End})
+	}
+	for allocation, list := range byAllocation {
+		sortLosses(list)
+		var blobs []cluster.UniqueID
+		for _, lost := range list {
+			blobs = append(blobs, lost.blob)
+		}
+		r.dismissUncoveredLosses(allocation, slices.Compact(blobs), list)
+	}
+}

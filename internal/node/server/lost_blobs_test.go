@@ -26,4 +26,24 @@ func TestFilesOfALostDataAllocationAreNamed(t *testing.T) {
 	require.True(t, addFilesOfLostBlobs(&report, store, request, time.Now().Add(time.Hour)))
 	require.Equal(t, []api.UnrebuildableFile{{AllocationID: owner, Path: "lost", Kind: api.KindCurrentFile}}, report.UnrebuildableFiles)
 	require.Equal(t, []api.AllocationLosses{{Allocation: owner, LossCounts: api.LossCounts{LostFiles: 1}}}, report.Losses)
+	require.Empty(t, report.UnusedLocations)
+}
+
+func TestOnlyAFileThatCoversALostStripeOfADataAllocationIsNamed(t *testing.T) {
+	owner, data, unused := cluster.AllocationID{Group: 1}, cluster.AllocationID{Group: 2}, cluster.AllocationID{Group: 3}
+	store, blob := memstore.New(memstore.SyncManual), history.Blob{Size: 1 << 30, Location: data}
+	file := &history.File{Size: 5, Extents: []history.Extent{{Blob: blob, Length: 5}}}
+	store.Write([]kv.Mutation{{Key: append(kv.MakeKey(kv.SpaceFile, owner, len("rescued")), "rescued"...), Value: codec.Encode(file)}})
+	path := history.MakeBlobPath(blob.ID)
+	for firstLost, isNamed := range []bool{true, false} {
+		var report api.NodeReport
+		request := api.LostBlobs{
+			Owner: owner, Paths: []string{path, "unpublished"}, Locations: []cluster.AllocationID{unused},
+			Stripes: []api.LostStripes{{Allocation: data, Path: path, First: uint32(firstLost), End: 2}},
+		}
+		require.True(t, addFilesOfLostBlobs(&report, store, request, time.Now().Add(time.Hour)))
+		require.Equal(t, request.Locations, report.UnusedLocations)
+		require.Equal(t, isNamed, len(report.UnrebuildableFiles) == 1)
+		require.Equal(t, map[bool][]string{false: {path}}[isNamed], report.UncoveredPaths)
+	}
 }

@@ -33,6 +33,9 @@ func (s *server) addRepairReport(report *api.NodeReport) {
 	for allocation, counts := range repairer.CountLosses() {
 		report.Losses = append(report.Losses, convertLossCounts(allocation, counts))
 	}
+	for _, lost := range repairer.ListStripeLosses() {
+		report.LostStripes = append(report.LostStripes, convertStripeLoss(lost))
+	}
 	for _, file := range repairer.GetUnrebuildableFiles() {
 		report.UnrebuildableFiles = append(report.UnrebuildableFiles, convertLostFile(file))
 	}

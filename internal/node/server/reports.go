@@ -44,6 +44,10 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 	if len(request.LostBlobs) > 0 {
 		return s.findFilesOfLostBlobs(request.LostBlobs)
 	}
+	if len(request.DismissedStripes) > 0 {
+		s.dismissStripes(request.DismissedStripes)
+		return api.NodeReport{}
+	}
 	if request.CatalogEntry != nil {
 		return api.NodeReport{LacksCatalogEntry: !s.syncCatalogEntry(*request.CatalogEntry)}
 	}
