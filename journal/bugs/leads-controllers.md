@@ -47,11 +47,11 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | A node whose certificate a backup lacks exits in the recovery | [Fixed now](later-backup-stops-node.md) | Ran |
 | An emptied node that joined empty controllers exits with "was removed from the cluster", because its withdrawn ID is a removed node's | [Fixed now](withdrawn-node-never-rejoins.md) | Ran |
 | An empty node that joins empty controllers first exits, and its directory must be emptied again | [Fixed now](withdrawn-node-never-rejoins.md) | Ran |
-| Two controllers with old disks wait beside a current one; older controllers refuse the witnesses of a higher cluster version | Open, and no fix was tried: both wait for the operator, and destroy nothing. The first is reproduced: the current controller alone is no majority, and so admits nobody | Ran `control_two_old_controllers_wait_beside_current_one`, whose control passes; read for the second |
+| Two controllers with old disks wait beside a current one; older controllers refuse the witnesses of a higher cluster version | Open, and no fix was tried: both wait for the operator, and destroy nothing. The first is reproduced: the current controller alone is no majority, and so admits nobody. An automatic start as the sole survivor was considered: the controller that calls two others old may itself be from a history that they have replaced, and its takeover would start a recovery that waits for all but 5 nodes | Ran `control_two_old_controllers_wait_beside_current_one`, whose control passes; read for the second |
 | After a move of all peer addresses, a snapshot brings the old ones back | Not reproduced: all three rejoined after a move, both followers fell 400 writes behind and caught up, and they then wrote without the leader | Ran once, in one process |
 | A controller's image is too recent for the positions, and Raft panics | [Already fixed](diverged-controller.md) for diverged logs; otherwise it exits, and then rejoins | Ran `TestControllerWithTruncatedLogExitsAndThenRejoins` and `TestControllerRejoinsAfterTwoUnfinishedStarts` |
 | A lost allocation's space stays if members restart before its neighbors are deleted | Open while its group has another allocation, because no quorum commits its final batch. An erasure on the tombstone alone was not tried: one member can submit a tombstone. A restart of the 5 joining members between the deletions was tried on real processes, and not reproduced: the space was freed, once with 60 older allocations and once with 60 newer ones. The manual keeps its advice | Ran `space_lost_allocation_outlasts_its_deletion` |
-| Just after a lost allocation's forced deletion, a client gets "unavailable" | Open. No member can know of the deletion without a quorum. The error is definite, and ends with the client's next map | Ran `recovery_deleted_lost_allocation_is_unavailable` |
+| Just after a lost allocation's forced deletion, a client gets "unavailable" | Open. The members now get the tombstone, but leave a lost group with its last allocation. A client without controllers also cannot know whether the name was created again, so "not found" could be wrong, and "unavailable" never is. It ends with the client's next map | Ran `recovery_deleted_lost_allocation_is_unavailable` |
 | A member that has stopped for a handover stays stopped without the controllers; placement on unreachable nodes | Open; [fixed where that risks no data](placement-on-unreachable-nodes.md) | `TestKnownBugStoppedMemberNeedsTheControllersToResume`; ran `TestKnownBugSpreadOutranksAWriteQuorum` |
 | Certificates never expire; a process without controllers honours a revoked key | The first breaks no promise, because a removal revokes a certificate. The second is the price of serving through an outage | Ran `TestKnownBugKeysAreOutdatedOrAbsentWithoutControllers` |
 | A second outage of the controllers refuses keys that a process has yet to reload | Open for [the seconds of the reload](key-cache-misses.md). The process has missed changes, so any of its keys may be revoked | Ran the same test |
