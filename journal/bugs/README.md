@@ -326,8 +326,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A proxy's copy of a repetition got a false conflict](copied-repetition-false-conflict.md)
 - [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
-- Open: [`key revoke NAME` is repeated after an unknown outcome: it answers "not found", and does not wait for the nodes](open-access-repeated-revocation-is-not-found.md)
-- Open: [`watch --since` names a version from before the key's grant: it waits for the next change before it exits with 6](open-access-watch-from-before-grant-waits.md)
 - Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
 - Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
@@ -340,9 +338,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
-- Open: [The files of a lost data group are deleted: the status stays `degraded`](open-spread-lost-data-group-stays-degraded.md)
-- Open: [A spread file shares only the intact stripes of a damaged one: the status names it as lost](open-spread-readable-copy-is-named-as-lost.md)
-- Open: [Three members of a data group are full: pruning stops](open-spread-full-members-block-pruning.md)
 - Open: [Hundreds of files are closed at once on a mount: its memory exceeds its limits](open-stress-concurrent-saves-exceed-mount-memory.md)
 - Open: [Over 64 MiB of small random writes precede one save: it downloads the file many times](open-stress-random-writes-make-close-download-file-many-times.md)
 - Open: [A file with thousands of extents gets many small saves: their metadata fills the disks, outside the total quota](open-stress-range-saves-fill-disks-beyond-total-quota.md)
