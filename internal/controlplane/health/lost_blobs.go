@@ -77,7 +77,8 @@ func listLostStripes(answers *Round, id cluster.AllocationID) (stripes []api.Los
 			}
 		}
 		for _, file := range report.UnrebuildableFiles {
-			if file.AllocationID == id && !slices.ContainsFunc(report.LostStripes, func(lost api.LostStripes) bool { return isSameBlob(lost, file) }) {
+			hasRanges := slices.ContainsFunc(report.LostStripes, func(lost api.LostStripes) bool { return isSameBlob(lost, file) })
+			if file.AllocationID == id && !hasRanges {
 				isWhole[file.Path] = true
 			}
 		}

@@ -57,7 +57,7 @@ func isProvisional(t *state.Transaction, record *state.KeyRecord) bool {
 func judgeProvisionalKeys(t *state.Transaction, submission *api.RecordSubmission) {
 	mark, isRevoked := t.Header.KeyMark, func(id string) bool { return submission.Revocations.Keys[id] }
 	isEarlier := submission.Progress.Position.ChangeSerial < mark.Serial
-	if !isEarlier || !(isRevoked(t.SuppliedKeyID) || slices.ContainsFunc(mark.AdminKeyIDs, isRevoked)) {
+	if !isEarlier || (!isRevoked(t.SuppliedKeyID) && !slices.ContainsFunc(mark.AdminKeyIDs, isRevoked)) {
 		return
 	}
 	for _, record := range listIssuedKeys(t) {

@@ -46,7 +46,8 @@ func addFilesOfLostBlobs(report *api.NodeReport, reader kv.Reader, lost api.Lost
 			return false
 		}
 		first, end := extent.GetStripeRange()
-		hasOverlap := stripes[path] == nil || slices.ContainsFunc(stripes[path], func(l api.LostStripes) bool { return l.First < end && first < l.End })
+		hasOverlap := stripes[path] == nil ||
+			slices.ContainsFunc(stripes[path], func(l api.LostStripes) bool { return l.First < end && first < l.End })
 		isCovered[path] = isCovered[path] || hasOverlap
 		return hasOverlap
 	}
