@@ -7,8 +7,8 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 )
 
-// Append adds body to the end of an existing file, atomically. It conflicts with no other append or edit, and
-// files that are open on a mount follow it. It returns ErrConcurrentWrite if another file takes the path meanwhile.
+// Append adds body to the end of an existing file, atomically. No other append or edit makes it fail, but it makes an open Edit fail.
+// Files that are open on a mount follow it. It returns ErrConcurrentWrite if another file takes the path meanwhile.
 // Appends and edits that compete for one file take turns, in the order of their arrival. If other kinds of change
 // precede each attempt for 20 s, it returns ErrUnavailable.
 func (a *Allocation) Append(ctx context.Context, path string, body io.Reader, condition Condition) (WriteResult, error) {

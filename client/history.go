@@ -24,7 +24,7 @@ type ChangeResult struct {
 }
 
 // AtVersion returns a read-only handle whose files and listings are those of version, and whose Log starts there.
-// Its reads return ErrVersionPruned once the version is older than the allocation's retention.
+// Its reads return ErrVersionPruned once the version is pruned: after the retention, unless a snapshot keeps it.
 func (a *Allocation) AtVersion(version uint64) *Allocation {
 	return (*Allocation)(a.getHandle().AtVersion(version))
 }

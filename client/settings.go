@@ -27,8 +27,9 @@ const (
 
 // Settings are the replicated options of an allocation.
 type Settings struct {
-	// LastWriterWins turns ErrConcurrentWrite off. Conditions still apply. It is off by default, because one of two overlapping
-	// saves is then lost without an error. Set it for applications that rely on that behaviour of S3: journal/design-review.md.
+	// LastWriterWins turns ErrConcurrentWrite off, except for an Edit or Append. Conditions still apply.
+	// It is off by default, because one of two overlapping saves is then lost without an error.
+	// Set it for applications that rely on that behaviour of S3: journal/design-review.md.
 	LastWriterWins bool `json:"last_writer_wins"`
 	// QuotaBytes is 0 for no limit.
 	QuotaBytes int64 `json:"quota_bytes"`

@@ -136,6 +136,9 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
 | [independent-test-placement](independent-test-placement.md) | An attempt to make a recovery of the controllers lose data | Current |
 | [independent-test-snapshots](independent-test-snapshots.md) | An attempt to break snapshots and watches | Current |
+| [independent-test-large-clusters](independent-test-large-clusters.md) | An attempt to break recoveries, revocations and upgrades beside nodes that are down | Record |
+| [independent-test-mount-saves](independent-test-mount-saves.md) | A second attempt to break the mount's saves, renames and locks | Record |
+| [independent-test-recorded-check](independent-test-recorded-check.md) | A recorded check of the fixes to the format 3 release | Record |
 | [independent-test-cluster-fixes](independent-test-cluster-fixes.md) | An attempt to break the fixes of the write rule, pruning and deadlines, and the upgrade | Record |
 | [independent-test-mount-fixes](independent-test-mount-fixes.md) | An attempt to break the fixes of the mount's names, locks, bases and appends | Record |
 | [independent-test-call-start](independent-test-call-start.md) | An attempt to break the fixes of S3 calls and working copies | Record |

@@ -23,3 +23,25 @@ A model that listed the manual's promises found 16 pairs of statements that disa
 | X14 | Pruning is 3 h late, or takes seconds | The formula now gives 3 h, and cli.md says that pruning may wait |
 | X15 | The `.log` files are the data | operations.md was wrong, and now names all files under `store` |
 | X16 | An upgrade can be undone | Narrowed: both pages except the migration from release 0.1.0 |
+
+## After format 3
+
+A second list had 15 pairs. Nothing was run for this table either.
+
+| | Stronger statement | Outcome |
+|---|---|---|
+| X1 | An allocation exists whatever happens to the controllers' disks | The promise stays. What still breaks it has a row in the README or in the fault model |
+| X3 | A revocation is permanent | Fixed in the product: it is acknowledged only once every recovery will hear of it |
+| X5 | A node that lost its disk counts only once it votes | Both hold, and P6 now says that six voters admit it |
+| X8 | Overlapping writes conflict | The README now excepts equal content too, and links to the exact rule |
+| X12 | A full disk keeps serving deletes | The promise stays. The refusals are known issues, to which the other pages link |
+| X16 | A new format waits for the cluster version | Format 4 does. formats.md names the store's format 3 as the exception, and no longer says `version 2` |
+| X17 | No save is silently lost | The promise stays. What still breaks it has a row in the README |
+| X18 | No key deletes a locked snapshot's allocation | Fixed in the product, for a lost allocation too. cli.md and guarantees.md were outdated |
+| X19 | A pause of repair and a write survive old disks | A pause is acknowledged once nodes have recorded it. The changelog now links to the fault model |
+| X20 | A spread save needs only the allocation's own nodes | That holds for its beginning, which the page now says |
+| X21 | A write begins with its call | The fault model's heading was wrong: it lists the cases in which a request does not show its beginning |
+| X22 | `Append` conflicts with no edit; `LastWriterWins` ends conflicts | Both comments now name the edit's side |
+| X23 | `AtVersion` fails after the retention | The comment now excepts snapshots |
+| X24 | An outcome is unknown only in the listed cases | The list now has changes of keys, and attempts without an invocation ID |
+| X25 | A stolen write key cannot destroy earlier versions | Both pages now link to the assumption of unmodified clients, which the fault model already had |
