@@ -25,6 +25,7 @@ func TestCommandAndTools(t *testing.T) {
 	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
 		"BadArguments": testBadArguments, "Fstab": testFstab, "Metrics": testMetrics, "S3": testS3, "CLI": testCLI,
 		"Archivers": testArchivers, "Git": testGit, "FFmpeg": testFFmpeg, "DownloadBesideWriter": testRecursiveDownloadKeepsAnOpenFile,
+		"ForeignAttributes": testInterfacesKeepForeignAttributes,
 	})
 }
 
@@ -78,14 +79,18 @@ func testMetrics(t *testing.T, f *fixture) {
 	require.NoError(t, os.Remove(m.directory))
 }
 
-func testS3(t *testing.T, f *fixture) {
+func (f *fixture) newS3Client() *s3.Client {
 	manifest := f.Cluster.GetManifest()
-	gateway := s3.New(s3.Options{
+	return s3.New(s3.Options{
 		BaseEndpoint: &manifest.S3Endpoints[0], Region: "ostraka", UsePathStyle: true,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: manifest.AccessKey, SecretAccessKey: manifest.SecretKey}, nil
 		}),
 	})
+}
+
+func testS3(t *testing.T, f *fixture) {
+	gateway := f.newS3Client()
 	content, metadata := makeText("s3", 1<<20), map[string]string{"shot": "sh010"}
 	_, err := gateway.PutObject(t.Context(), &s3.PutObjectInput{
 		Bucket: new(f.GetName()), Key: new("cut.edl"), Body: strings.NewReader(content), ContentType: new("text/x-edl"), Metadata: metadata,
