@@ -23,6 +23,7 @@ That case remained as an expected failure: a bulk connection was not compared wi
 **Fix.** The server now announces such a pause with one notice after each reply, which earlier releases' clients already understand. So a bulk connection is replaced like a foreground one.
 Its calls end with `wire.ErrConnectionReplaced`, which a download does not count against the node, and never as unsent, which an upload would count.
 A first version sent a notice at each wake-up of the reader. The write of that notice would have woken it again.
+And each repetition of a download's request counted the node's other calls as progress, so a path that drops only large packets could have prolonged it forever. Only the first request does now (`TestRepeatedReplacementsDoNotProlongAStripe`).
 
 **Result.** Routing rules dropped the packets of a gateway's 10 to 20 bulk connections. Puts and gets of 3 and 60 MiB all failed after 4.0 to 4.2 s before, and succeeded in 2.6 to 3.0 s after, in one run each.
 

@@ -9,5 +9,6 @@ Found by the recorded check, by a model.
 **Fix.** A stripe waits while any of its outstanding replies advances. That ends, because only the calls up to its own count.
 
 **Test.** `TestStripeWaitsWhileAnyOfItsRepliesUsesTheLink`. It replaces the case `stripe` of `TestTimeoutCountsFromProgressOfQuorum`, which required the old rule.
+A second model found it looser only by that rule: it still requires the failure within 5 s of the last progress, and now also its class.
 
 **Cost.** With five members silent, a download on a slow link fails only after the other replies have arrived.

@@ -80,8 +80,9 @@ type fragmentSource struct {
 	cluster.SlotHolder
 	// isAsked is cleared by the timer, which paces retries.
 	isAsked, isPending, hasFailed bool
-	// sentAt follows the start of the last request that repeated no failed one.
-	sentAt time.Duration
+	// sentAt follows the start of the first request, which wasSent marks. A repetition must not prolong the timeout.
+	sentAt  time.Duration
+	wasSent bool
 }
 
 // addSources extends sources with the present map.
@@ -185,8 +186,8 @@ func (f *stripeFetch) askSource(source *fragmentSource) {
 			}
 		}
 	})
-	if !source.hasFailed {
-		source.sentAt = f.env.Clock.GetElapsed()
+	if !source.wasSent {
+		source.sentAt, source.wasSent = f.env.Clock.GetElapsed(), true
 	}
 }
 
