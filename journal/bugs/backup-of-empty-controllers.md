@@ -8,4 +8,6 @@ Found by independent tests, by models: `operator_backup_of_empty_controllers_adm
 
 **Fix.** A state without any node takes the origin of the first one with data. Its keys are [provisional](image-kept-keys-of-revoked-key.md), like those of empty controllers.
 
-**Test.** `TestBackupOfEmptyControllersRecoversFromTheNodes`.
+**The same mistake** was found by reading, and reproduced: a node that had joined earlier empty controllers called first, and its recovery made the ID leap too. A state now refuses another origin only if it has, or has heard of, a group.
+
+**Tests.** `TestBackupOfEmptyControllersRecoversFromTheNodes` and `TestNodeOfEarlierEmptyControllersStopsNoRecovery`.

@@ -37,7 +37,7 @@ var _ = registerMutants([]mutant{
 		{"controlplane/recovery/keys.go", "return DenyKey.CheckState(s)", "return nil"},
 	}},
 	{"interrupted-submission-is-merged", "internal/controlplane/server.TestCatalogOfAnInterruptedSubmissionStopsNoRecovery", []edit{
-		{"controlplane/recovery/origin.go", "mayAdoptOrigin(t) && (", "false && ("},
+		{"controlplane/recovery/origin.go", "precedesFirstMerge(t) && (", "false && ("},
 	}},
 	{"torn-log-votes", "internal/controlplane/etcdmember.TestTornLogRejoinsUnlessNoMajorityCouldAdmitIt", []edit{
 		{"controlplane/etcdmember/raft_log.go", "return errTornLog", "return nil"},

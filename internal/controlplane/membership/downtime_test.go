@@ -28,3 +28,21 @@ func TestFollowerCountsTheDowntimeThatItObserves(t *testing.T) {
 		require.Equal(t, now, r.periods[2].start, "a node that is up must settle under the new leader")
 	}
 }
+
+func TestFollowerAddsUpTheDowntimesOfACrashLoop(t *testing.T) {
+	s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+	timers, now := NewTimers(time.Hour), time.Now()
+	followNode := func(isUp bool, duration time.Duration) {
+		s.view.Nodes[1].Up = isUp
+		timers.FollowPeriods(s.view, now, 0)
+		now = now.Add(duration)
+		timers.FollowPeriods(s.view, now, 0)
+	}
+	followNode(false, 20*time.Minute)
+	followNode(true, 10*time.Second)
+	followNode(false, 20*time.Minute)
+	require.Equal(t, 40*time.Minute, now.Sub(timers.periods[1].start).Truncate(time.Minute))
+	followNode(true, 10*time.Minute)
+	followNode(false, time.Minute)
+	require.Equal(t, time.Minute, now.Sub(timers.periods[1].start))
+}

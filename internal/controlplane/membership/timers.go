@@ -34,6 +34,9 @@ func (t *Timers) FollowPeriods(view *state.Topology, now time.Time, unobserved t
 	}
 	t.updatePeriods(view, now)
 	for id, period := range t.periods {
+		if t.mayResumeDowntime(period, now) && unobserved == 0 {
+			continue
+		}
 		var downtime time.Duration
 		if !period.isUp {
 			downtime = max(0, min(now.Sub(period.start)-unobserved, t.replaceAfter-minWatchPeriod))
@@ -90,6 +93,11 @@ type livenessPeriod struct {
 	overfilledAt time.Time
 }
 
+// mayResumeDowntime reports whether the node has run too briefly to end its earlier downtime.
+func (t *Timers) mayResumeDowntime(period livenessPeriod, now time.Time) bool {
+	return period.earlierDowntime > 0 && now.Sub(period.start) < t.replaceAfter/stableUptimeDivisor
+}
+
 // updatePeriods restarts the timers of all down nodes during a mass outage, so the last ones to return get a full timeout.
 func (t *Timers) updatePeriods(view *state.Topology, now time.Time) {
 	isMassOutage := view.IsMassOutage()
@@ -100,7 +108,7 @@ func (t *Timers) updatePeriods(view *state.Topology, now time.Time) {
 		case period.isUp == node.Up:
 		case node.Up:
 			t.periods[id] = livenessPeriod{isUp: true, start: now, earlierDowntime: now.Sub(period.start)}
-		case period.earlierDowntime > 0 && now.Sub(period.start) < t.replaceAfter/stableUptimeDivisor:
+		case t.mayResumeDowntime(period, now):
 			t.periods[id] = livenessPeriod{start: period.start.Add(-period.earlierDowntime)}
 		default:
 			t.periods[id] = livenessPeriod{start: now}

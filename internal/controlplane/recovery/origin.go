@@ -31,7 +31,7 @@ func mergeOrigin(t *state.Transaction, from security.Peer, submission *api.Recor
 		t.ReplacedKeys.Put(hex.EncodeToString(from.PublicKey[:]), from.PublicKey[:])
 		return state.NewReplacedError(from.Role, from.Name)
 	}
-	if !mayAdoptOrigin(t) {
+	if hasHadGroup(t) {
 		return api.NewError(api.ErrUnavailable,
 			"%s and the controllers belong to two clusters that were started from the same secrets; empty the data directories of the wrong one",
 			from)
@@ -55,8 +55,13 @@ func mergeOrigin(t *state.Transaction, from security.Peer, submission *api.Recor
 
 func precedesFirstNode(t *state.Transaction) bool { return len(t.Base.Nodes)+len(t.Nodes.Pending) == 0 }
 
-// mayAdoptOrigin is also true after the restore of a backup of empty controllers, which has made LastGroupID leap.
-func mayAdoptOrigin(t *state.Transaction) bool {
+// hasHadGroup does not rely on LastGroupID alone, which leaps in each recovery.
+func hasHadGroup(t *state.Transaction) bool {
+	return t.Header.LastGroupID != 0 && countGroups(t.Base)+len(t.Groups.Pending)+t.Header.Recovery.GroupCount > 0
+}
+
+// precedesFirstMerge is also true after the restore of a backup of empty controllers, which has made LastGroupID leap.
+func precedesFirstMerge(t *state.Transaction) bool {
 	return t.Header.LastGroupID == 0 || precedesFirstNode(t)
 }
 
@@ -64,5 +69,5 @@ func mayAdoptOrigin(t *state.Transaction) bool {
 // then belong to a submission that began on another state, and would count as what this one has issued.
 func PrecedesSubmission(t *state.Transaction, sender security.Peer) bool {
 	record := t.Names.Get(state.FormatNameKey(sender.Role, sender.Name))
-	return mayAdoptOrigin(t) && (record == nil || !bytes.Equal(record.PublicKey, sender.PublicKey[:]))
+	return precedesFirstMerge(t) && (record == nil || !bytes.Equal(record.PublicKey, sender.PublicKey[:]))
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -46,4 +47,31 @@ func TestBackupOfEmptyControllersRecoversFromTheNodes(t *testing.T) {
 	waitUntil(t, func() bool { return getError(c.admin.ReloadAllocation(newShortContext(t), film.Name)) == nil })
 	waitForNodes()
 	require.NoError(t, c.tryKey(key))
+}
+
+func TestNodeOfEarlierEmptyControllersStopsNoRecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes, film := c.startNodes(cluster.MemberCount), c.createAllocation("film")
+	for _, node := range nodes {
+		node.catalog = []api.CatalogEntry{{Allocation: film}}
+		require.NoError(t, node.Refresh(t.Context()))
+	}
+	c.wipeControllersWithout(nodes)
+	stray := &testNode{name: "stray", directory: t.TempDir()}
+	require.NoError(t, c.startNode(t.Context(), stray))
+	c.wipeControllersWithout([]*testNode{stray})
+	ctx, cancel := context.WithCancel(t.Context())
+	strayResult := make(chan error, 1)
+	go func() { strayResult <- c.startNode(ctx, stray) }()
+	waitUntil(t, func() bool {
+		listed, err := c.admin.ListNodes(t.Context())
+		return err == nil && len(listed) == 1
+	})
+	cancel()
+	<-strayResult
+
+	waitForNodes := c.restartNodes(nodes...)
+	waitUntil(t, func() bool { return getError(c.admin.ReloadAllocation(newShortContext(t), film.Name)) == nil })
+	waitForNodes()
 }
