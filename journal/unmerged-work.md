@@ -51,9 +51,10 @@ The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 
 | rclone deletes a later save; `watch` from before a grant waits; nearly full members stall deletions; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
 | An adoption is undone by a restore; a later recovery renames the remaining claimant; a backup of empty controllers admits no node; a deleted allocation is listed again, and a drain is undone, after a restore | Each showed on main, the renamed claimant only by reading. All are fixed: [adoption and claimant](bugs/restore-undid-adoption.md), [backup](bugs/backup-of-empty-controllers.md), [deletion](bugs/recovery-listed-deleted-allocation.md), [drain](bugs/recovery-undid-drain-of-spare.md) |
 | A revoked key pauses repair; a repeated revocation is "not found" | Neither shows. Empty controllers refuse a pause (`TestRevokedFirstAdminKeyChangesNothingThroughEmptyControllers`), and [no key is revoked by name](bugs/revocation-by-name.md) |
+| A lost file's timeout did not restart; a full member could not store a deleted allocation's last records; an unsealed pack was logged as damaged | Each showed. Fixed: [timeout](bugs/lost-file-timeout.md#a-file-that-is-lost-again), [records](bugs/bulk-deletion-fills-filesystem.md#the-last-records-of-a-deleted-allocation), [pack](bugs/unsealed-pack-logged-as-damaged.md) |
+| A data group needs the controllers for an unknown key | It showed. It is the [known issue](../README.md#known-issues) of first lookups without controllers, and [docs/spreading.md](../docs/spreading.md) states it. A data group has no catalog entry with the grants, so a fix needs a new way to delegate access |
 | Bugs of the mirror, roles, the audit log, pins, relocation, gaps and the purge | Main lacks those features |
 
 These have **not been checked on main** yet. Most have a `TestKnownBug` test or a paragraph in that commit:
 
 - The mount: a `chmod` made an overlapping open stale; disjoint locked ranges conflict; a cached read under a lock gives a false conflict; a direct read misses appends.
-- Nodes: a lost file's timeout does not restart; a full member cannot store a deleted allocation's last records; an unsealed pack is logged as damaged; a data group needs the controllers for an unknown key.

@@ -261,6 +261,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An undo after an unrecorded transfer was overwritten](undo-after-unrecorded-transfer.md)
 - [Fragments on an unmounted hard disk counted as lost, and a drain erased them](unmounted-fragments-count-as-lost.md)
 - [A node with an unmounted hard disk reported a capacity of 2 EiB](unmounted-hard-disk-capacity.md)
+- [An intact pack was logged as damaged after a power cut](unsealed-pack-logged-as-damaged.md)
 - [A drain's copy escaped the throttle](unthrottled-copy.md)
 - [After an upgrade, a lagging member committed wrong stored bytes](upgrade-counts-usage-from-straggler.md)
 - [Disks of release 0.1.0 were misjudged as witnesses](upgrade-on-old-controllers.md)

@@ -26,3 +26,22 @@ Three variants of the script then freed their space in 6 to 31 s. The store can 
 
 **Limit of the patch.** A member stays behind if scattered deletions or later files do not fit even after that.
 The rule does not help `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory`, where nothing is pruned.
+
+## Smaller writes
+
+The member charged each deleted key twice, for the log and the index, because one write deleted up to 4,096 keys. It now deletes in writes of 128 KiB, between which the store frees the log's copy, and charges each key once (`TestPassedMemberDeletesKeysInSmallWrites`).
+With 10,000 paths of 400 bytes and files of 6,000 bytes, `node_snapshot_deletions_fill_filesystem` showed the bug before, and now caught up in 3 of 3 runs, within 18 to 49 s, without a wait of the store. With files of 4,000 bytes, which the script now uses, it still stays behind.
+
+## The last records of a deleted allocation
+
+Found by a model, during [work that was not merged](../unmerged-work.md): one member on a tmpfs of 32 MiB, 200 MiB of large files, 120 batches of 500 small ones, and then the allocation's deletion.
+
+**Symptom.** In 4 of 12 runs of that work, the member's store waited for space for good, with every fragment still on the disk.
+
+**Cause.** The state transfer of a deleted allocation was exempt from the budget, because it frees all else. But it freed the fragments only after its last page, and its pages hold the last 32 batch records.
+
+**Fix.** If such a page does not fit, the member first deletes the fragments, as the end of the transfer would, and waits up to 30 s for their space. Refusing the page instead would keep a member that is full of the allocation's metadata from ever deleting it.
+
+**Test.** `TestFullMemberFreesADeletedAllocationBeforeItStoresItsRecords`.
+
+**Cost and limit.** A member that gains no space finishes the deletion 30 s later, from its reserve. A tiny member that is full of metadata alone can therefore still fill its filesystem.

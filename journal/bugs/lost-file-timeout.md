@@ -12,3 +12,17 @@ A time for each version would not do, because one version can supersede several 
 **Tests.** `TestEachLostFileHasItsOwnTimeout`, `TestFileWhoseStripesLackDifferentMembersIsNotLost`.
 
 **Cost.** Files that block different versions wait one after another. Repair remembers up to 65,536 lost blobs of an allocation instead of 100.
+
+## A file that is lost again
+
+Found by a model, during [work that was not merged](../unmerged-work.md).
+
+**Symptom.** A file regained a sixth fragment, and was lost again before it had eight. Its earlier version was destroyed when the timeout of the first loss ended.
+
+**Cause and fix.** The start time was cleared only when no file was kept. A complete pass that finds no lost file now clears it too.
+
+**Test.** `TestFileThatIsLostAgainGetsANewTimeout`.
+
+**Cost.** A member that does not answer may hold a fragment. So if a lost file has five fragments, a pass during any other member's absence restarts the timeout.
+
+A lead said that renamed files share one timeout. The code that it named is gone since [the prune keeps their versions](rename-released-readable-version.md), and `TestLaterLossOfARenamedFileHasItsOwnTimeout` passed without a change.

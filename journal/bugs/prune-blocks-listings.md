@@ -22,4 +22,6 @@ That is weaker than before in one respect: an inspection does not show when a ba
 
 **Test.** `TestPruneWithoutAQuorumLeavesListingsReadable`.
 
+The rule covers each operation of the collector, so also the expiry of a multipart upload, about which a lead had asked.
+
 **Cost.** A prune of an idle allocation takes one more round.

@@ -12,6 +12,9 @@ var _ = registerMutants([]mutant{
 	{"lost-files-share-a-timeout", "internal/node/gc.TestEachLostFileHasItsOwnTimeout", []edit{
 		{"node/gc/kept_files.go", "t.lostFile.version != pass.lostDigest", "t.lostFile.version == 0"},
 	}},
+	{"readable-file-keeps-its-timeout", "internal/node/gc.TestFileThatIsLostAgainGetsANewTimeout", []edit{
+		{"node/gc/kept_files.go", "pass.isScanned && pass.lostDigest == 0", "false"},
+	}},
 	{"release-ignores-missing-fragments", "internal/node/repair.TestLeftNodeSuppliesTheLastFragmentBeforeItsRelease", []edit{
 		{"node/rebuild/release.go", "err != nil || reply.IsHeld(0)", "true"},
 	}},

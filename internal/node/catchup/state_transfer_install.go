@@ -20,7 +20,12 @@ const (
 	noSpacePauseFactor = 4
 )
 
+// freedSpaceTimeout is for how long the last records of a deleted allocation wait for the space of its fragments.
+// They then use the reserve, because its other keys are deleted only after the state transfer.
+const freedSpaceTimeout = 30 * time.Second
+
 var (
+	errSpaceNotFreed            = errors.New("the deleted allocation's fragments still occupy the space for its records")
 	errStateTransferRefused     = errors.New("state transfer is not ahead of the replica")
 	errStateTransferUnconfirmed = errors.New("too few peers have the state transfer's state digest")
 	errPageUnconfirmed          = errors.New("too few peers have the content of the state transfer's page")
@@ -146,7 +151,8 @@ func (s *installation) measurePage(reply *wire.FetchStateTransferReply, after []
 		s.measuredBytes = 0
 	}
 	page, view := makeStateTransferPage(reply, after), r.Store.NewSnapshot()
-	s.measuredBytes += page.CountChangedBytes(view) + page.CountDeletedBytes(view, s.allocation)
+	// The budget allows for two copies of each byte. Deletions come in small writes, between which the store frees the log's copy.
+	s.measuredBytes += page.CountChangedBytes(view) + page.CountDeletedBytes(view, s.allocation)/2
 	view.Close()
 	switch {
 	case s.measuredBytes > r.Store.GetMetadataBudget():
@@ -198,8 +204,10 @@ func (s *installation) confirmPage(reply *wire.FetchStateTransferReply, after []
 func (s *installation) storePage(reply *wire.FetchStateTransferReply, after []byte) {
 	r, err := s.replicator, errStateTransferRefused
 	r.Throttle.RecordCost(scheduler.RoleTarget, GetPageCost(reply))
-	r.Replicas.RewriteReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, after) })
+	r.Replicas.RewriteReplica(s.allocation, func(replica *replica.Replica) { err = s.installPage(replica, reply, after) })
 	switch {
+	case errors.Is(err, errSpaceNotFreed):
+		r.Environment.Clock.AfterFunc(noSpaceRetryDelay, s.askNextPeer)
 	case err != nil:
 		s.skipPeer(err)
 	case IsLastPage(reply):
@@ -230,13 +238,18 @@ func GetPageCost(reply *wire.FetchStateTransferReply) time.Duration {
 	return time.Duration(len(reply.Page)) * scheduler.ReadCost / 2
 }
 
-func installPage(replica *replica.Replica, reply *wire.FetchStateTransferReply, after []byte) error {
+func (s *installation) installPage(replica *replica.Replica, reply *wire.FetchStateTransferReply, after []byte) error {
 	page := makeStateTransferPage(reply, after)
-	if err := replica.CheckPageFits(&reply.State, page); err != nil {
-		return err
+	spaceErr := replica.CheckPageFits(&reply.State, page)
+	if spaceErr != nil && !reply.State.Deleted {
+		return spaceErr
 	}
 	if after == nil && !replica.BeginStateTransfer(reply.State) {
 		return errStateTransferRefused
+	}
+	if spaceErr != nil && s.replicator.Environment.Clock.GetElapsed()-s.startedAt < freedSpaceTimeout {
+		replica.FreeDeletedContent()
+		return errSpaceNotFreed
 	}
 	err := replica.InstallStateTransferPage(page)
 	if err == nil && IsLastPage(reply) {

@@ -129,3 +129,47 @@ func TestFullMemberBeginsNoStateTransferWhoseDeletionsDoNotFit(t *testing.T) {
 	f.Clock.Advance(time.Minute)
 	require.Zero(t, f.countKeys(fullNode, kv.SpaceFile)+f.countKeys(fullNode, kv.SpaceFragment))
 }
+
+func TestPassedMemberDeletesKeysInSmallWrites(t *testing.T) {
+	// The paths take 400 kB. The budget allows for two copies of each byte, so they fit only if they are charged once.
+	const fileCount, budget = 100, 300_000
+	f := newFixture(t, time.Minute)
+	f.putLargeRecords("deleted/"+strings.Repeat("n", 4000), fileCount)
+	store := f.Nodes[fullNode].Store
+	store.SetSpaceLevel(kv.SpaceExhausted)
+	store.SetExhaustedBudget(budget)
+	remainingCount, maxDeletedCount := fileCount, 0
+	store.SetWriteHook(func() {
+		keyCount := f.countKeys(fullNode, kv.SpaceFile)
+		remainingCount, maxDeletedCount = keyCount, max(maxDeletedCount, remainingCount-keyCount)
+	})
+	f.applyChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "deleted/"})
+	f.requireFragmentCount(3*time.Minute, 0)
+	f.RequireConverged(time.Minute)
+	require.NotZero(t, f.RequestCounts[wire.KindFetchStateTransfer])
+	require.Zero(t, remainingCount)
+	require.Less(t, maxDeletedCount, fileCount/2)
+}
+
+func TestFullMemberFreesADeletedAllocationBeforeItStoresItsRecords(t *testing.T) {
+	for _, regainsSpace := range []bool{true, false} {
+		f := newFixture(t, time.Hour)
+		f.client.Put("file", "content")
+		f.Clock.Advance(time.Second)
+		store := f.Nodes[fullNode].Store
+		store.SetSpaceLevel(kv.SpaceExhausted)
+		// These records exceed the budget.
+		f.putLargeRecords("later/", 4)
+		f.applyChange(history.Change{Kind: history.ChangeDeleteAllocation})
+		require.True(t, f.Clock.AdvanceUntil(time.Minute, func() bool { return f.countKeys(fullNode, kv.SpaceFragment) == 0 }))
+		f.Clock.Advance(10 * time.Second)
+		require.LessOrEqual(t, f.countKeys(fullNode, kv.SpaceHistory), 2)
+
+		timeout := time.Minute
+		if regainsSpace {
+			store.SetSpaceLevel(kv.SpaceAvailable)
+			timeout = 5 * time.Second
+		}
+		f.RequireConverged(timeout)
+	}
+}

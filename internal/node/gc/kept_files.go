@@ -142,6 +142,11 @@ func (c *Collector) finishPass(allocation cluster.AllocationID, t *tracker, pass
 		t.nextPassUptime = now + t.getRetryDelay() + time.Duration(t.state.KeptFileCount)*delayPerKeptFile
 	}
 	if len(pass.lostPaths) == 0 {
+		// A file that has regained its fragments gets a new timeout if it is lost again.
+		if pass.isScanned && pass.lostDigest == 0 && t.lostFile.version != 0 {
+			t.lostFile = observation{}
+			c.scheduleFlush(allocation)
+		}
 		return nil
 	}
 	if t.lostFile.version != pass.lostDigest {

@@ -1,12 +1,16 @@
 package gc_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -56,4 +60,34 @@ func TestTimeoutOfARestoredFileDoesNotApplyToALaterLoss(t *testing.T) {
 	f.Clock.Advance(59 * time.Minute)
 	f.requireEarlierContent("b", version, "old")
 	f.requireFragmentCount(2*time.Minute, 2)
+}
+
+func TestFileThatIsLostAgainGetsANewTimeout(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.Collection.Timeouts.LostFile = time.Hour
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.Clock.Advance(time.Minute)
+	f.client.Put("a", "old")
+	version := f.getState().Head.Version
+	f.client.Put("a", "new")
+	f.Clock.Advance(10 * time.Millisecond)
+	const sixthHolder cluster.NodeID = 6
+	blob, store := f.client.GetBlob("a"), f.Nodes[sixthHolder].Store
+	slot, _ := f.Group.FindSlot(sixthHolder)
+	key := replica.MakeFragmentKey(f.client.Allocation, wire.FragmentAddress{Blob: blob.ID, Slot: slot})
+	fragment := bytes.Clone(store.Get(key))
+	f.DropRequest = isFragmentFetch
+	f.loseFile("a")
+	f.Clock.Advance(10 * time.Minute)
+
+	// With six holders the file is not lost, and its earlier version is still kept.
+	store.Write([]kv.Mutation{{Key: key, Value: fragment}})
+	f.Clock.Advance(45 * time.Minute)
+	store.Write([]kv.Mutation{{Key: key}})
+	f.Clock.Advance(59 * time.Minute)
+	require.EqualValues(t, 1, f.getState().KeptFileCount)
+	f.DropRequest = nil
+	f.requireEarlierContent("a", version, "old")
+	f.Clock.Advance(2 * time.Minute)
+	require.Zero(t, f.getState().KeptFileCount)
 }

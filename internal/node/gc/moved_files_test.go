@@ -126,3 +126,20 @@ func TestDeletionOfACopyOfALostFileReleasesItsEarlierVersions(t *testing.T) {
 	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "copy"})
 	f.requireFragmentCount(2*time.Minute, 1)
 }
+
+func TestLaterLossOfARenamedFileHasItsOwnTimeout(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.Collection.Timeouts.LostFile = time.Hour
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.Clock.Advance(time.Minute)
+	f.renameLostFile(0)
+	f.Clock.Advance(45 * time.Minute)
+	f.client.Put("draft", "old")
+	version := f.getState().Head.Version
+	f.client.Put("draft", "new")
+	f.loseFile("draft")
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final/draft"})
+	f.Clock.Advance(59 * time.Minute)
+	f.requireEarlierContent("draft", version, "old")
+	f.requireFragmentCount(3*time.Minute, 2)
+}

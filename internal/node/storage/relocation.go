@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -78,8 +79,7 @@ func (r *relocation) copySegment(victim *segment) error {
 			err = reader.frame.visitRecords(r.copyIfLive)
 		}
 		if err != nil {
-			r.store.options.Logger.Warn("segment is damaged; its fragments are located through the index", "error", err)
-			return r.copyThroughIndex(victim)
+			return r.copyThroughIndex(victim, err)
 		}
 		if reader.frame.isEmpty() {
 			return nil
@@ -92,7 +92,15 @@ func (r *relocation) copySegment(victim *segment) error {
 
 // copyThroughIndex scans the locations of all fragments. A damaged or unreadable fragment stays,
 // and keeps its segment until it is replaced or deleted.
-func (r *relocation) copyThroughIndex(victim *segment) error {
+// A power cut can leave an intact pack without a seal, or with a torn last frame. So an invalid
+// frame of a pack is logged as damage only if a live fragment has not been reached before it.
+func (r *relocation) copyThroughIndex(victim *segment, frameErr error) error {
+	logDamage := sync.OnceFunc(func() {
+		r.store.options.Logger.Warn("segment is damaged; its fragments are located through the index", "error", frameErr)
+	})
+	if !victim.id.isPack() || !errors.Is(frameErr, errInvalidFrame) {
+		logDamage()
+	}
 	// The scan must not find the fragments that have a copy already.
 	for _, pack := range r.packs {
 		if err := pack.finishPack(); err != nil {
@@ -102,6 +110,7 @@ func (r *relocation) copyThroughIndex(victim *segment) error {
 	for key, encoded := range kv.ScanRange(r.store, fragmentLowerBound, fragmentUpperBound) {
 		scannedBytes := len(key)
 		if source := parseLocation(encoded); source.address.getSegment() == victim.id {
+			logDamage()
 			fragment := make([]byte, source.length)
 			scannedBytes += len(fragment)
 			if _, err := r.store.segments.readAt(fragment, source.address); err == nil && r.store.options.VerifyFragment(key, fragment) {

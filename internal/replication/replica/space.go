@@ -60,9 +60,8 @@ func (r *Replica) extendTailWithinBudget(t *transaction, isRefusable bool, exten
 }
 
 // CheckPageFits returns an error for wire.ErrNoSpace unless the member has space for a page of the state transfer with state.
-// That of a deleted allocation always fits, because it frees all else.
 func (r *Replica) CheckPageFits(state *history.State, page *StateTransferPage) error {
-	if state.Deleted || !IsBudgetLimited(r.store) {
+	if !IsBudgetLimited(r.store) {
 		return nil
 	}
 	byteCount := page.CountChangedBytes(r.store)

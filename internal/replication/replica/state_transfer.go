@@ -16,6 +16,9 @@ import (
 // bulkWriteLength bounds the mutations of one write when all of a replica's keys change.
 const bulkWriteLength = 4096
 
+// maxDeletionBytes bounds the keys of one such write of deletions, so that it fits in the reserve of a small store.
+const maxDeletionBytes = 128 << 10
+
 // maxAdvanceLength bounds the batches that a state transfer applies at once, and holds in memory.
 const maxAdvanceLength = 4096
 
@@ -229,23 +232,7 @@ func (r *Replica) FinishStateTransfer() error {
 			named = append(named, blob)
 		}
 	}
-	// An undone batch at a committed version is either named or in conflict. A later one may still be kept.
-	r.header.undone = slices.DeleteFunc(r.header.undone, func(u wire.UndoneBatch) bool { return u.Head.Version <= r.GetCommitted().Version })
-	isRetained := map[cluster.UniqueID]bool{}
-	for _, undone := range r.header.undone {
-		for _, blob := range undone.Blobs {
-			isRetained[blob] = true
-		}
-	}
-	r.deleteKeys(kv.SpaceStaged, func(key []byte) bool {
-		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
-		isRetained[blob] = true
-		return isNamed[blob]
-	})
-	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
-		_, address := ParseFragmentKey(key)
-		return (!isNamed[address.Blob] || erasure.IsExtraSlot(address.Slot)) && !isRetained[address.Blob]
-	})
+	r.deleteUnnamedFragments(isNamed)
 	damagedStripes := map[cluster.UniqueID][]uint32{}
 	for missing := range ScanMissingBlobs(r.store, r.allocation, cluster.UniqueID{}) {
 		if len(missing.DamagedStripes) > 0 {
@@ -265,6 +252,34 @@ func (r *Replica) FinishStateTransfer() error {
 	r.header.Installing = false
 	r.writeTransaction(r.beginTransaction())
 	return nil
+}
+
+// FreeDeletedContent deletes the fragments before FinishStateTransfer would, if the state that is being installed is deleted.
+func (r *Replica) FreeDeletedContent() {
+	if r.header.Installing && r.header.State.Deleted {
+		r.deleteUnnamedFragments(nil)
+	}
+}
+
+// deleteUnnamedFragments keeps those of the state transfer's blobs, of staged blobs, and of batches that may yet be committed.
+func (r *Replica) deleteUnnamedFragments(isNamed map[cluster.UniqueID]bool) {
+	// An undone batch at a committed version is either named or in conflict. A later one may still be kept.
+	r.header.undone = slices.DeleteFunc(r.header.undone, func(u wire.UndoneBatch) bool { return u.Head.Version <= r.GetCommitted().Version })
+	isRetained := map[cluster.UniqueID]bool{}
+	for _, undone := range r.header.undone {
+		for _, blob := range undone.Blobs {
+			isRetained[blob] = true
+		}
+	}
+	r.deleteKeys(kv.SpaceStaged, func(key []byte) bool {
+		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
+		isRetained[blob] = true
+		return isNamed[blob]
+	})
+	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
+		_, address := ParseFragmentKey(key)
+		return (!isNamed[address.Blob] || erasure.IsExtraSlot(address.Slot)) && !isRetained[address.Blob]
+	})
 }
 
 // Erase deletes the replica, promise included. It is for a node that has left the slot.
@@ -296,11 +311,12 @@ func (r *Replica) deleteKeyRange(lower, upper []byte, matches func(key []byte) b
 	}
 	for {
 		var mutations []kv.Mutation
+		byteCount := 0
 		for key := range kv.ScanRange(r.store, lower, upper) {
 			if matches(key) {
-				mutations = append(mutations, kv.Mutation{Key: bytes.Clone(key)})
+				mutations, byteCount = append(mutations, kv.Mutation{Key: bytes.Clone(key)}), byteCount+len(key)
 			}
-			if len(mutations) == bulkWriteLength {
+			if len(mutations) == bulkWriteLength || byteCount >= maxDeletionBytes {
 				break
 			}
 		}
