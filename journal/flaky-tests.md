@@ -95,3 +95,21 @@ Two dependences on timing were found by reading, and neither was seen to fail. `
 `TestLargeBackupIsRestoredWhole` once did not finish its restore within a minute, with `-race` at a load average of 300. A step that a fixed timeout restarts from its beginning would have been a bug of the product.
 But the restore of 12,000 allocations needs 6 s of CPU when instrumented, and took 11.6 s at a load average of 230. With signals that let the process run for only a fifth of the time, it took 52 s, and logged no repetition.
 So it scales with the share of the CPU, which the test's controller and ten nodes divide with five other tests. Its timeout now grows with the duration of the creations, and its lookup no longer has to finish within 200 ms.
+
+## Repeated runs under load
+
+All ran on 32 cores that other work shared. No run failed, and none was discarded.
+
+`test/faults` ran at 6fd3d816 in two loops at once, at load averages of 194 to 354: whole without `-race`, and with it the selection of `scripts/test.sh`. The records had 2.6 million operations and 2,070 faults.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Without `-race`, s | 294 | 282 | 264 | 264 | 261 | 218 | 247 | 249 | 248 | 421 |
+| With `-race`, s | 338 | 223 | 217 | 199 | 194 | 230 | 195 | 223 | 196 | 238 |
+
+| Other runs | Commit | Result |
+|---|---|---|
+| `TestRollingUpgradeFailsNoRequest` and `TestForcedRemovalOfFiveEmptyNodesLeavesAUsableCluster`, at load averages of 46 to 315 | 7dc725c1 | 30 of 30 each |
+| `client`, `cmd` and `internal` with `-race`, without the gateway and the packages that CI omits there | 802838ae | Passed once |
+| The package `test` | 1fcb6626 | Passed once |
+| In a fresh clone, the README's commands that start a cluster and save through a mount; and `faulttest run` with all 30 episodes | 846030f2 | 1,069,126 operations, 135 faults, no violation |
