@@ -1,7 +1,7 @@
 """A deleted allocation's space must be freed, also if it was lost and its group lives on.
 
 Steps:
-1. Write 96 MiB to `lost`. Create 60 empty allocations, so that its group has another.
+1. Create `lost` and 200 other allocations, so that its group has another. Only then write 96 MiB, because placement avoids a large group.
 2. Empty the disks of 5 nodes, and remove them. CONTROL=1 does so with 3.
 3. Delete `lost` with --force, and start the emptied nodes.
 
@@ -26,9 +26,9 @@ def measure_directory(path: Path) -> int:
 with start_cluster() as cluster:
     s3 = cluster.create_s3_client()
     s3.put("lost")
-    s3.put("lost/file", os.urandom(96 << 20))
-    for index in range(60):
+    for index in range(200):
         s3.put(f"other-{index}")
+    s3.put("lost/file", os.urandom(96 << 20))
     cluster.wait_healthy()
     emptied = range(3 if IS_CONTROL else 5)
     kill_processes(cluster, *emptied)
