@@ -148,6 +148,16 @@ func TestFullGroupTakesSavesWhoseContentIsSpread(t *testing.T) {
 	f.client.Coordinator.Submit(f.client.MakePut("small", "content"), func(_ history.Result, err error) { refusal = err })
 	f.Clock.Advance(5 * time.Second)
 	require.ErrorContains(t, refusal, "full disks")
+
+	reserved := f.reserveRange()
+	for _, node := range f.Nodes {
+		node.Store.SetSpaceLevel(kv.SpaceReserved)
+	}
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "spread"})
+	put := f.client.MakeChange(history.Change{Kind: history.ChangePut, Path: "late", Content: makeRemoteContent(reserved)})
+	f.client.Coordinator.Submit(put, func(_ history.Result, err error) { refusal = err })
+	f.Clock.Advance(5 * time.Second)
+	require.ErrorContains(t, refusal, "full disks", "the last reserve is for deletions")
 }
 
 // putSpreadFile stores the content in the data allocation, on slots.

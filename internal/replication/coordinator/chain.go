@@ -189,12 +189,11 @@ func countInlineBytes(writes []*Submission) (byteCount int64) {
 
 // dequeueSubmissions takes one batch from the queue. It stops at a submission that needs a later term.
 func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, recoveries []*Submission) {
-	lacksSpace := t.lowSpace != 0 && (t.lowSpace|health.getUnresponsive()).Count() > toleratedCount
 	takenCount, byteCount := 0, 0
 	packing := batchPacking{term: t}
 	var deferred []*Submission
 	for _, s := range c.queue {
-		needsSpace := lacksSpace && !s.isRecovery && s.Operation.NeedsGroupSpace() && !s.MayBeApplied()
+		needsSpace := t.lowSpace != 0 && !s.isRecovery && t.lacksSpaceFor(&s.Operation, health.getUnresponsive()) && !s.MayBeApplied()
 		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) || !t.resolveBase(s) ||
 			len(writes) == history.MaxBatchOperations || (len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes) {
 			break

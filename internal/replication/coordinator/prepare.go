@@ -245,9 +245,7 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 	if err != nil {
 		return
 	}
-	if reply.LowSpace {
-		t.lowSpace.Add(slot)
-	}
+	t.recordSpace(slot, reply.LowSpace, reply.HasRecordSpace)
 	t.isBacklogged = t.isBacklogged || reply.IsBacklogged
 	switch reply.Status {
 	case wire.StatusOK:

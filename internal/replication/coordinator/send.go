@@ -103,10 +103,7 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 	m.callCount--
 	t.errors[slot] = wire.GetReplyError(reply.Status, err)
 	if err == nil {
-		t.lowSpace.Remove(slot)
-		if reply.LowSpace {
-			t.lowSpace.Add(slot)
-		}
+		t.recordSpace(slot, reply.LowSpace, reply.HasRecordSpace)
 		m.refusesFragments = reply.Status == wire.StatusNoSpace || reply.Status == wire.StatusBacklogged || (m.refusesFragments && reply.LowSpace)
 	}
 	if t.errors[slot] == nil && t.witnesses.HasOther(slot, reply.RunID) {

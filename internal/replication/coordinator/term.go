@@ -26,7 +26,8 @@ type term struct {
 	witnesses cluster.RunIDs
 	// fenced members need a new ballot: they have promised a higher one, or have restarted.
 	fenced, restarted cluster.SlotSet
-	lowSpace          cluster.SlotSet
+	// lowSpace members take no new data. Those in inReserve take no spread save either.
+	lowSpace, inReserve cluster.SlotSet
 	// isBacklogged is set if any reply to Prepare was.
 	isBacklogged bool
 	// awaitsRefusals stops the repetition of failed Accepts, because a pending one would keep a refused write's outcome unknown.
@@ -229,4 +230,21 @@ func (t *term) assertOrder() {
 	if t.decided.Version > t.certifiable || t.certifiable > t.head.Version {
 		panic(fmt.Sprintf("term has decided=%d, certifiable=%d and head=%d, which must ascend", t.decided.Version, t.certifiable, t.head.Version))
 	}
+}
+
+func (t *term) recordSpace(slot cluster.Slot, isLow, hasRecordSpace bool) {
+	t.lowSpace.Remove(slot)
+	t.inReserve.Remove(slot)
+	if isLow {
+		t.lowSpace.Add(slot)
+	}
+	if isLow && !hasRecordSpace {
+		t.inReserve.Add(slot)
+	}
+}
+
+// lacksSpaceFor refuses an operation before the members would, because a batch that only some accept has an unknown outcome.
+func (t *term) lacksSpaceFor(operation *history.Operation, unresponsive cluster.SlotSet) bool {
+	preventsQuorum := func(full cluster.SlotSet) bool { return full != 0 && (full|unresponsive).Count() > toleratedCount }
+	return (preventsQuorum(t.lowSpace) && operation.NeedsGroupSpace()) || (preventsQuorum(t.inReserve) && operation.AddsData())
 }

@@ -136,8 +136,7 @@ func (o *Operation) AddsData() bool {
 	return false
 }
 
-// NeedsGroupSpace is AddsData without the steps of a save whose content goes to data groups. They add only a small record
-// here, and members at kv.SpaceExhausted refuse even those.
+// NeedsGroupSpace is AddsData without the steps of a save whose content goes to data groups. They add only a small record here.
 func (o *Operation) NeedsGroupSpace() bool {
 	return slices.ContainsFunc(o.Changes, func(change Change) bool {
 		switch change.Kind {

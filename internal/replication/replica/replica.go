@@ -223,6 +223,11 @@ func (r *Replica) storeCertificate(certificate wire.Certificate) {
 
 func (r *Replica) isLowOnSpace() bool { return r.store.GetSpaceLevel() != kv.SpaceAvailable }
 
+func (r *Replica) describeSpace() (isLow, hasRecordSpace bool) {
+	level := r.store.GetSpaceLevel()
+	return level != kv.SpaceAvailable, level == kv.SpaceLow
+}
+
 // transaction collects the mutations of one atomic write.
 type transaction struct {
 	store     kv.Store

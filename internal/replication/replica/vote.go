@@ -18,7 +18,8 @@ func (r *Replica) RefusePrepare(holder wire.Home) *wire.PrepareReply {
 
 // Prepare raises the promise, and returns what a recovery needs.
 func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
-	reply := &wire.PrepareReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace(), IsBacklogged: r.isBacklogged()}
+	reply := &wire.PrepareReply{Status: r.raisePromise(request.Ballot), IsBacklogged: r.isBacklogged()}
+	reply.LowSpace, reply.HasRecordSpace = r.describeSpace()
 	reply.Promised = r.header.Promised
 	if reply.Status != wire.StatusOK {
 		return reply
@@ -50,7 +51,8 @@ func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
 
 // Accept appends batches with their fragments, and stores the certificate.
 func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
-	reply := &wire.AcceptReply{LowSpace: r.isLowOnSpace(), Committed: r.GetCommitted().Version}
+	reply := &wire.AcceptReply{Committed: r.GetCommitted().Version}
+	reply.LowSpace, reply.HasRecordSpace = r.describeSpace()
 	batches, valid := r.parseAccept(request)
 	// A sender with an old map may have sent the fragments of another slot. It must learn of the newer epoch.
 	if !valid && !request.Ballot.IsBelow(r.header.Promised) {
@@ -199,7 +201,8 @@ func (r *Replica) storeBatch(t *transaction, batch *history.SealedBatch, payload
 
 // Certify stores a certificate for a batch of the history.
 func (r *Replica) Certify(request *wire.Certify) *wire.AcceptReply {
-	reply := &wire.AcceptReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace()}
+	reply := &wire.AcceptReply{Status: r.raisePromise(request.Ballot)}
+	reply.LowSpace, reply.HasRecordSpace = r.describeSpace()
 	reply.Promised = r.header.Promised
 	if reply.Status != wire.StatusOK {
 		return reply

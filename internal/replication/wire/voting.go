@@ -80,6 +80,8 @@ type PrepareReply struct {
 	Status   Status
 	Promised cluster.Ballot
 	LowSpace bool
+	// HasRecordSpace, with LowSpace, means that the member is far from refusing the records of new files.
+	HasRecordSpace bool
 	// IsBacklogged means that the member takes no new fragments until a batch is committed.
 	IsBacklogged bool
 	// Holder is set with StatusHeld.
@@ -103,6 +105,9 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	r.Promised.Code(c)
 	c.Bool(&r.LowSpace)
+	if r.LowSpace && c.HasVersion(4) {
+		c.Bool(&r.HasRecordSpace)
+	}
 	c.Bool(&r.IsBacklogged)
 	r.Holder.Code(c)
 	r.Log.Code(c)
@@ -181,8 +186,9 @@ type AcceptReply struct {
 	Promised cluster.Ballot
 	// Committed is the member's version with StatusBehind.
 	Committed uint64
-	LowSpace  bool
-	WallTime  int64
+	// LowSpace and HasRecordSpace are as in PrepareReply.
+	LowSpace, HasRecordSpace bool
+	WallTime                 int64
 	// RunID is set by the member's node.
 	RunID cluster.RunID
 	// Elapsed is the member's monotonic time when an Accept arrived.
@@ -203,6 +209,9 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 		codec.Uint(c, &r.Committed)
 	}
 	c.Bool(&r.LowSpace)
+	if r.LowSpace && c.HasVersion(4) {
+		c.Bool(&r.HasRecordSpace)
+	}
 	codec.Int(c, &r.WallTime)
 	r.RunID.Code(c)
 	codec.Int(c, &r.Elapsed)
