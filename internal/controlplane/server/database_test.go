@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,10 +40,20 @@ func TestDatabaseThatEarlierRevisionsFillRecoversByItself(t *testing.T) {
 	c.restartWithDatabaseQuota(etcdmember.MinDatabaseQuota, log)
 	c.startNodes(10)
 	grants := c.createLargeGrantSet()
-	key := c.createKey(api.KeyOptions{Grants: grants})
-	for len(log.findLines("had reached its quota, and accepts writes again")) == 0 {
-		_, _ = c.admin.UpdateKey(t.Context(), api.GrantUpdate{KeyID: key.ID, Grants: grants}) // It fails during the alarm.
+	// Compaction keeps one minute of revisions. Each update waits for the nodes, so on a slow machine one writer never fills the quota.
+	var keyIDs []string
+	for range 16 {
+		keyIDs = append(keyIDs, c.createKey(api.KeyOptions{}).ID)
 	}
+	var writers sync.WaitGroup
+	for _, id := range keyIDs {
+		writers.Go(func() {
+			for len(log.findLines("had reached its quota, and accepts writes again")) == 0 {
+				_, _ = c.admin.UpdateKey(t.Context(), api.GrantUpdate{KeyID: id, Grants: grants}) // It fails during the alarm.
+			}
+		})
+	}
+	writers.Wait()
 	c.waitUntilAllocationIsCreated("after-the-alarm")
 }
 
