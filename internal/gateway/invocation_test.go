@@ -103,17 +103,19 @@ func (f *fixture) sendCopy(request *http.Request) (status int) {
 func testProxysCopyOfCppDeletesNoLaterSave(f *fixture) {
 	var request *http.Request
 	job := f.asRecordedCpp(&request)
-	for name, loseResponse := range map[string]func(){
-		"killed":  func() { f.cluster.Kill("gateway-0"); f.cluster.Start("gateway-0") },
-		"delayed": func() { time.Sleep(2 * time.Second) },
-	} {
-		f.mustPut(name, makeData(1))
-		require.NoError(f, job.deleteKey(name))
-		f.withSecondGateway().mustPut(name, makeData(2))
+	requireRefusedCopy := func(key string, loseResponse func()) {
+		f.mustPut(key, makeData(1))
+		require.NoError(f, job.deleteKey(key))
+		f.withSecondGateway().mustPut(key, makeData(2))
 		loseResponse()
-		require.Equal(f, http.StatusInternalServerError, f.sendCopy(request), name)
-		f.requireContent(name, makeData(2))
+		require.Equal(f, http.StatusInternalServerError, f.sendCopy(request), key)
+		f.requireContent(key, makeData(2))
 	}
+	requireRefusedCopy("killed", func() { f.cluster.Kill("gateway-0"); f.cluster.Start("gateway-0") })
+	requireRefusedCopy("delayed", func() { time.Sleep(2 * time.Second) })
+	// No gateway remembers the first call, but this one is signed after its result.
+	require.NoError(f, job.deleteKey("killed"))
+	f.requireAbsent("killed")
 }
 
 // A proxy has sent one attempt to two gateways, of which the first handles it last.

@@ -17,8 +17,8 @@ import (
 )
 
 // The SDK for C++ draws its invocation IDs from a pseudorandom generator, which each forked process copies. So a recorded result
-// may be another call's. A first attempt is a new write if a gateway has answered that call. Any other request may be a repetition,
-// by the SDK or a proxy, and succeeds only if that makes no difference.
+// may be another call's. A first attempt is a new write if it was signed after that result, or a gateway has answered that call.
+// Any other request may be a repetition, by the SDK or a proxy, and succeeds only if that makes no difference.
 
 const (
 	cppUserAgent = "aws-sdk-cpp"
@@ -94,10 +94,19 @@ func (c *answeredCalls) newIDReplacer(r *request) func(cluster.UniqueID, time.Ti
 		case id != r.requestID:
 			return id, false
 		default:
-			// A proxy's copy of this attempt gets the same new ID. An old result is another call's with any clock that may sign.
-			return identicalID, recordedAt.Before(signedTime.Add(-maxClockSkew)) || r.startTime.Sub(findAnyAnswer()) < 2*maxClockSkew
+			// A proxy's copy of this attempt gets the same new ID.
+			return identicalID, r.isSignedAfter(signedTime, recordedAt) || r.startTime.Sub(findAnyAnswer()) < 2*maxClockSkew
 		}
 	}
+}
+
+// isSignedAfter reports whether r was signed after instant. It allows for any clock that may sign if signedTime shows that one is ahead.
+func (r *request) isSignedAfter(signedTime, instant time.Time) bool {
+	margin := time.Second
+	if signedTime.Sub(r.startTime) >= margin {
+		margin = maxClockSkew
+	}
+	return signedTime.Sub(instant) > margin
 }
 
 // verifyRecordedResult returns the *engine.AlreadyAppliedError of the current file if key is as r asks, and otherwise an unknown outcome.

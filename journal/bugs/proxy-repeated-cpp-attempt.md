@@ -7,20 +7,22 @@ In `record_proxy_repeats_pyarrow_delete`, a gateway died after a deletion, nginx
 
 **Cause.** A repetition trusted every recorded result, and a first attempt trusted none. In both cases the request has the same bytes whether that result is its own or not.
 
-**Fix.** A recorded result is another call's only with evidence: it is older than any clock that may sign allows, or [a gateway has answered](../gateways-ask-each-other.md) a request with that ID.
+**Fix.** A recorded result is another call's only with evidence: it precedes the signature by over a second, or [a gateway has answered](../gateways-ask-each-other.md) a request with that ID.
 If that had the same signature, the answer must be under 2 s old. The write then gets an ID from its signature, which a proxy's copy shares.
 Without evidence nothing is applied. The request succeeds if the key is as it asks, and otherwise gets 500, which is true in both cases.
 
 | Option | Verdict |
 |---|---|
-| Compare the result's time with that of the signature | Not built. A client's clock that is a second ahead makes each copy a new call |
+| Only compare the result's time with that of the signature | Not built. It cannot separate two calls in one second |
+| Trust that comparison only beyond the 15 minutes by which a clock may be wrong | Merged first. After a gateway's restart, forked jobs then got 500 for that long (`s3_forked_pyarrow_write_fails_after_gateway_restart`, found by an independent test). It now applies only to a signature from the future |
 | Leave a mark for each signature at the members | Not built. It doubles the commits of that SDK, and two calls in one second still need the gateways' memory |
 | Refuse each request that finds a result | Not built. It fails the sequential jobs of forked processes, and each repetition after a lost response |
 
 **Tests.** `TestS3/ambiguous-result` and `TestS3/copied-attempt`. The script now ends with an error of pyarrow, and the colleague's save stays.
 
 **Cost.** After a lost response, that SDK reports an error instead of the recorded result if someone has changed the key or the copy's source since. So does a forked process whose first attempt fails,
-or whose ID was used within the last 15 minutes at a gateway that has restarted since.
+or whose ID was first used within the last 2 s, at a gateway that is gone.
+If the gateway is gone and the client's clock is over a second ahead, a copy that is delayed by about as much counts as a new call.
 
 **Open.** A running gateway's answer is lost, someone saves the key, and a proxy repeats the request, all within 2 s (`TestKnownBugPromptCopyOfAnAnsweredCppAttemptIsANewWrite`).
 The gateways then see what they see if two forked jobs delete one temporary key within a second: two requests with the same bytes, of which the first was answered, and a save between them. The second job's deletion must be applied,
