@@ -48,10 +48,11 @@ The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 
 | An open missed an append or a replaced link; another process's save advanced a base; a revoked first admin key created a key; a creation on too few members; a false conflict in a recovery; the first write to a paused home | Known bugs of the release too. See [the index](bugs/README.md) |
 | A working copy takes an equal MD5 for equal content | [Fixed](bugs/working-copy-trusted-md5.md) |
 | A repetition in a recreated bucket; superseded frames of ffmpeg; a pipelined request; a trashed file with another hard link; merged working copies | Each showed. The [frames](bugs/ffmpeg-frames-at-two-gateways.md) and [the others](bugs/leads-clients.md) are fixed, except for one kind of merge |
-| rclone deletes a later save; `watch` from before a grant waits; nearly full members stall deletions; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
+| rclone deletes a later save; `watch` from before a grant waits; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
 | An adoption is undone by a restore; a later recovery renames the remaining claimant; a backup of empty controllers admits no node; a deleted allocation is listed again, and a drain is undone, after a restore | Each showed on main, the renamed claimant only by reading. All are fixed: [adoption and claimant](bugs/restore-undid-adoption.md), [backup](bugs/backup-of-empty-controllers.md), [deletion](bugs/recovery-listed-deleted-allocation.md), [drain](bugs/recovery-undid-drain-of-spare.md) |
 | A revoked key pauses repair; a repeated revocation is "not found" | Neither shows. Empty controllers refuse a pause (`TestRevokedFirstAdminKeyChangesNothingThroughEmptyControllers`), and [no key is revoked by name](bugs/revocation-by-name.md) |
 | A lost file's timeout did not restart; a full member could not store a deleted allocation's last records; an unsealed pack was logged as damaged | Each showed. Fixed: [timeout](bugs/lost-file-timeout.md#a-file-that-is-lost-again), [records](bugs/bulk-deletion-fills-filesystem.md#the-last-records-of-a-deleted-allocation), [pack](bugs/unsealed-pack-logged-as-damaged.md) |
+| Nearly full members stall deletions | It showed. They no longer [block](bugs/recovery-forced-refused-deletion.md), but a deletion that does not fit is still refused |
 | A data group needs the controllers for an unknown key | It showed. It is the [known issue](../README.md#known-issues) of first lookups without controllers, and [docs/spreading.md](../docs/spreading.md) states it. A data group has no catalog entry with the grants, so a fix needs a new way to delegate access |
 | Bugs of the mirror, roles, the audit log, pins, relocation, gaps and the purge | Main lacks those features |
 

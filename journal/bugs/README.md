@@ -261,6 +261,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An undo after an unrecorded transfer was overwritten](undo-after-unrecorded-transfer.md)
 - [Fragments on an unmounted hard disk counted as lost, and a drain erased them](unmounted-fragments-count-as-lost.md)
 - [A node with an unmounted hard disk reported a capacity of 2 EiB](unmounted-hard-disk-capacity.md)
+- [A recovery forced a refused deletion onto full members, whose stores then blocked](recovery-forced-refused-deletion.md)
 - [An intact pack was logged as damaged after a power cut](unsealed-pack-logged-as-damaged.md)
 - [A drain's copy escaped the throttle](unthrottled-copy.md)
 - [After an upgrade, a lagging member committed wrong stored bytes](upgrade-counts-usage-from-straggler.md)
@@ -334,7 +335,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A lock holder has descriptors from before and after another mount's save: one misses the other's writes until `fsync` or a lock call](open-mount-locked-write-is-hidden-from-earlier-descriptor.md)
 - Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
-- Open: [Three members have about 1 MB free, and others are down: deletions end with an unknown outcome](open-node-full-members-stall-deletions.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
 - Open: [`put` of standard input is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)

@@ -45,7 +45,7 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | A departed node's undecided batch blocks its erasure | Not reproduced: the successor's admission decides that version, and a handover copies the batch | Ran `TestAdmissionOfTheSuccessorDecidesTheTailOfALeftNode`; read the handover |
 | A member that is down, or cannot fit a current file, stops pruning | Open. [Passing it lost data](prune-past-full-members.md), and [a floor on its reserve](deletion-exceeds-full-member.md) did not help | `space_down_member_stops_pruning`, `space_file_larger_than_full_member_blocks_pruning` |
 | Three members without space for their missing history, and one down, stop deletions | Open: [copying it regardless](full-members-block-deletions.md) hung the nodes | Ran `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory` |
-| Four members lack the space for a deletion's records | Open; no fix tried. A write needs 7 members that store it | `TestKnownBugFullMembersRefuseALargeDeletion` |
+| Four members lack the space for a deletion's records | Open: [a write needs 7 members that store it](recovery-forced-refused-deletion.md#why-a-large-deletion-can-still-be-refused) | `TestKnownBugFullMembersRefuseALargeDeletion` |
 | A full member stays behind after a large deletion | Open. [A fix was written](bulk-deletion-fills-filesystem.md), but not shown to be safe | `TestKnownBugPassedMemberKeepsPrunedFragments`, `node_snapshot_deletions_fill_filesystem` |
 | Deleted files keep their space for the retention, also on a full cluster | No fix is possible: the retention is a promise | Ran `TestKnownBugDeletedFileKeepsItsSpaceOnFullMembers` |
 | Overwrites are refused with 75% live data | Open: [earlier compaction](full-nodes.md) did not suffice. On an overloaded disk, a round of compaction took 1.5 to 2.3 s for 9 MiB of segments that were mostly live, against 3 MiB/s of new fragments. Pruning kept up. Delaying the saves would only make them time out | Ran `space_overwrites_refused_at_75_percent` twice, once with timings |

@@ -169,7 +169,11 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	if !batch.IsWide {
 		t.lastNarrowVersion = batch.Version
 	}
+	mayNotFit := len(fragments) == 0 && isInEachQuorum(t.lowSpace, health.getUnresponsive()) &&
+		slices.ContainsFunc(writes, (*Submission).isRefusable)
+	batch.NeedsCertificate = batch.NeedsCertificate || mayNotFit
 	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now)
+	entry.mayNotFit = mayNotFit
 	for _, s := range writes {
 		s.deliveries = append(s.deliveries, entry.delivery)
 	}
@@ -227,11 +231,12 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 // extendCertifiable counts acceptors as holders of fragments: a batch above certifiable never goes without them.
 func (c *Coordinator) extendCertifiable(t *term) {
 	for _, entry := range t.getEntriesAbove(t.certifiable) {
-		if len(entry.batch.InlineBlobs) > 0 && t.getAcceptors(entry.batch.Version).Count() < cluster.WriteQuorum {
+		needsAcceptors := len(entry.batch.InlineBlobs) > 0 || entry.mayNotFit
+		if needsAcceptors && t.getAcceptors(entry.batch.Version).Count() < cluster.WriteQuorum {
 			return
 		}
 		t.certifiable, entry.certifiableAt = entry.batch.Version, c.now
-		if len(entry.batch.InlineBlobs) > 0 {
+		if needsAcceptors {
 			c.roundEndedAt = c.now
 		}
 	}

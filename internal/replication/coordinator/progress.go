@@ -95,7 +95,7 @@ func (t *term) getAnswered() cluster.SlotSet {
 	}
 	version := t.decided.Version + 1
 	if acceptors := t.getAcceptors(version); acceptors.Count() < cluster.WriteQuorum {
-		return acceptors
+		return acceptors | t.withheld
 	}
 	return t.getCertifiers(version)
 }

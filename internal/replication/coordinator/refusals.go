@@ -19,19 +19,22 @@ func (c *Coordinator) failRefusedSubmissions(t *term) (hasFailed bool) {
 	superseded, full := t.errors.FindFailed(wire.GetReplyError(wire.StatusSuperseded, nil)), t.errors.FindFailed(wire.ErrNoSpace)
 	for _, entry := range t.getUndecided() {
 		acceptors := t.getAcceptors(entry.batch.Version)
+		refusers, unreachable := full&^acceptors, cluster.SlotSet(0)
+		if entry.mayNotFit && refusers != 0 {
+			unreachable = getGroupHealth(c.env.Transport, t.group).getUnresponsive() &^ (acceptors | refusers)
+		}
 		for index, s := range entry.submissions {
 			switch {
 			case s == nil || s.isRecovery:
 				continue
 			case superseded&^acceptors != 0 && s.Operation.IsExpiry():
 				c.failSubmission(s, fmt.Errorf("%w: the retention may have changed since the prune was computed", wire.ErrUnavailable))
-			case (full&^acceptors).Count() > maxRefusalCount && !s.Operation.MayUseWholeReserve():
+			case (refusers|unreachable).Count() > maxRefusalCount && s.isRefusable():
 				if !c.isRefusalFinal(t, s, entry) {
 					t.awaitsRefusals = t.getAcceptors(t.decided.Version+1) == 0
 					continue
 				}
-				c.failSubmission(s, fmt.Errorf("%w: the change does not fit on %d of the allocation's %d nodes; "+
-					"delete fewer files at once, and lower the retention", wire.ErrNoSpace, full.Count(), cluster.MemberCount))
+				c.failSubmission(s, makeNoSpaceError(full.Count(), unreachable.Count()))
 			default:
 				continue
 			}
@@ -39,6 +42,14 @@ func (c *Coordinator) failRefusedSubmissions(t *term) (hasFailed bool) {
 		}
 	}
 	return hasFailed
+}
+
+func makeNoSpaceError(fullCount, unreachableCount int) error {
+	cause := fmt.Sprintf("the change does not fit on %d of the allocation's %d nodes", fullCount, cluster.MemberCount)
+	if unreachableCount > 0 {
+		cause += fmt.Sprintf(", and it cannot reach %d of the others", unreachableCount)
+	}
+	return fmt.Errorf("%w: %s; delete fewer files at once, and lower the retention", wire.ErrNoSpace, cause)
 }
 
 // refusalTimeout bounds the wait for the other members' refusals, without which the outcome is unknown.

@@ -22,7 +22,8 @@ const (
 
 // sendAccepts brings each member that can receive up to the head of the chain.
 func (c *Coordinator) sendAccepts(t *term, health groupHealth) {
-	for slot := range (cluster.AllSlots &^ t.fenced).All() {
+	c.updateWithheld(t, health)
+	for slot := range (cluster.AllSlots &^ (t.fenced | t.withheld)).All() {
 		m := &t.members[slot]
 		if health.down.Has(slot) {
 			m.failed = true

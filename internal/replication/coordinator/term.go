@@ -28,6 +28,8 @@ type term struct {
 	fenced, restarted cluster.SlotSet
 	// lowSpace members take no new data. Those in inReserve take no spread save either.
 	lowSpace, inReserve cluster.SlotSet
+	// withheld members get no Accept yet: see low_space.go.
+	withheld cluster.SlotSet
 	// isBacklogged is set if any reply to Prepare was.
 	isBacklogged bool
 	// awaitsRefusals stops the repetition of failed Accepts, because a pending one would keep a refused write's outcome unknown.
@@ -68,6 +70,8 @@ type chainEntry struct {
 	submissions []*Submission
 	delivery    *delivery
 	byteCount   int
+	// mayNotFit marks a refusable batch without fragments that needed a member which was low on space at its creation.
+	mayNotFit bool
 	// outcomes has more than one element only if a member's state has diverged.
 	outcomes                 []countedOutcome
 	createdAt, certifiableAt time.Duration
@@ -245,6 +249,6 @@ func (t *term) recordSpace(slot cluster.Slot, isLow, hasRecordSpace bool) {
 
 // lacksSpaceFor refuses an operation before the members would, because a batch that only some accept has an unknown outcome.
 func (t *term) lacksSpaceFor(operation *history.Operation, unresponsive cluster.SlotSet) bool {
-	preventsQuorum := func(full cluster.SlotSet) bool { return full != 0 && (full|unresponsive).Count() > toleratedCount }
-	return (preventsQuorum(t.lowSpace) && operation.NeedsGroupSpace()) || (preventsQuorum(t.inReserve) && operation.AddsData())
+	return (isInEachQuorum(t.lowSpace, unresponsive) && operation.NeedsGroupSpace()) ||
+		(isInEachQuorum(t.inReserve, unresponsive) && operation.AddsData())
 }

@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+// A member cannot refuse a batch that a recovery keeps, even if storing it blocks the member's store. So while each quorum needs
+// a member that is low on space, a refusable batch must not become one that a recovery keeps before enough of those have accepted it.
+// It therefore takes no fast path, gets its certificate only after W members have accepted it, and reaches the members with space last.
+
+// isInEachQuorum reports whether each write quorum without the unresponsive members includes one of full.
+func isInEachQuorum(full, unresponsive cluster.SlotSet) bool {
+	return full != 0 && (full|unresponsive).Count() > toleratedCount
+}
+
+// isRefusable reports whether a member refuses s if its records do not fit.
+func (s *Submission) isRefusable() bool { return !s.Operation.MayUseWholeReserve() }
+
+// updateWithheld sets t.withheld to the members with space, while they and the acceptors of a refusable batch are no write quorum.
+func (c *Coordinator) updateWithheld(t *term, health groupHealth) {
+	withSpace := cluster.AllSlots &^ (t.lowSpace | health.getUnresponsive() | t.fenced)
+	lacksQuorum := func(entry *chainEntry) bool {
+		return entry.mayNotFit && (t.getAcceptors(entry.batch.Version)|withSpace).Count() < cluster.WriteQuorum
+	}
+	if t.lowSpace != 0 && slices.ContainsFunc(t.getEntriesAbove(t.certifiable), lacksQuorum) {
+		t.withheld = withSpace
+	} else if t.withheld != 0 {
+		t.withheld, c.roundEndedAt = 0, c.now
+	}
+}

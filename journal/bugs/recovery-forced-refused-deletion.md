@@ -1,0 +1,33 @@
+# A recovery forced a refused deletion onto full members, whose stores then blocked
+
+Found by an independent test, by a model, during [work that was not merged](../unmerged-work.md) (`node_full_members_stall_deletions`).
+
+**Symptom.** With three members on full filesystems and three down, `rm -r` of 3,000 files had an unknown outcome. The three full nodes then stopped answering, so small deletions and `ls` failed too.
+
+**Cause.** The four members with space accepted the batch, and its certificate with it, because it had no fragments. The next recovery had to keep it. A member cannot refuse a kept batch, so the full ones wrote it, and their logs waited for space.
+Four full members had the same effect without any that was down, because a recovery keeps a batch that six members hold.
+
+**Fix.** While each write quorum needs a member that is low on space, the coordinator treats a batch that members may refuse in three ways:
+
+- It takes no fast path, and gets its certificate only after 7 members have accepted it, like a batch with fragments.
+- The members with space get it only once they and its acceptors are 7.
+- Unreachable members count with the refusals, so the caller gets "no space" at once.
+
+The first two only delay messages, and the rules of acceptors and recoveries are unchanged, so the models need no change. In the script, `rm -r` is now refused without effect, and the small deletions and `ls` succeed.
+
+**Rejected without a trial.** Letting members refuse a kept batch would spare their stores, but nothing could then be committed, not even the prune that frees space.
+
+**Tests.** `TestNoRecoveryKeepsADeletionThatFullMembersHaveRefused`, `TestLargeDeletionNeedsOnlyOneOfFourLowMembers`, three mutants, and the simulator's `TestChangesThatNeedFullMembers`, which passed 300 schedules.
+
+**Cost.** In that state a deletion, rename or spread save takes up to three rounds instead of one. A deletion that exceeds the members' budget is now refused also where a recovery would have found the space for it.
+
+**Limits.** The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled since its last request, or if the low members' replies to `Prepare` are late.
+If some low members accept the batch and others refuse it, the outcome is unknown, and a recovery keeps it if six have it.
+
+## Why a large deletion can still be refused
+
+A deletion moves each file's record to the earlier versions, so it needs space before its prune frees any, and a write needs 7 members that have stored it.
+The script's first step therefore still fails, as does `TestKnownBugFullMembersRefuseALargeDeletion`.
+
+- `rm -r` could divide a refused deletion, as the work that was not merged did. But it promises one version, and on a filesystem that another program has filled, the first parts would use the space that later small deletions need.
+- `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory` needs members that vote without the batches before. That work built this as accepts above a gap, a protocol feature with its own model. [Copying the history regardless](full-members-block-deletions.md) blocked the stores.

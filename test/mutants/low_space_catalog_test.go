@@ -1,0 +1,13 @@
+//go:build !race
+
+package mutants
+
+const refusedDeletionTest = "internal/node/repair.TestNoRecoveryKeepsADeletionThatFullMembersHaveRefused"
+
+var _ = registerMutants([]mutant{
+	{"members-with-space-accept-first", refusedDeletionTest, []edit{{sendFile, "(t.fenced | t.withheld)", "t.fenced"}}},
+	{"refusable-batch-is-certified-at-once", refusedDeletionTest, []edit{{chainFile, "> 0 || entry.mayNotFit", "> 0"}}},
+	{"unreachable-members-delay-the-refusal", refusedDeletionTest, []edit{
+		{"replication/coordinator/refusals.go", "entry.mayNotFit && refusers != 0", "false"},
+	}},
+})
