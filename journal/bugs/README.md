@@ -262,6 +262,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Fragments on an unmounted hard disk counted as lost, and a drain erased them](unmounted-fragments-count-as-lost.md)
 - [A node with an unmounted hard disk reported a capacity of 2 EiB](unmounted-hard-disk-capacity.md)
 - [A recovery forced a refused deletion onto full members, whose stores then blocked](recovery-forced-refused-deletion.md)
+- Open: [Waits and leaks of the nodes that stay](open-node-waits-and-leaks.md)
 - [An intact pack was logged as damaged after a power cut](unsealed-pack-logged-as-damaged.md)
 - [A drain's copy escaped the throttle](unthrottled-copy.md)
 - [After an upgrade, a lagging member committed wrong stored bytes](upgrade-counts-usage-from-straggler.md)

@@ -49,7 +49,7 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | A full member stays behind after a large deletion | Open. [A fix was written](bulk-deletion-fills-filesystem.md), but not shown to be safe | `TestKnownBugPassedMemberKeepsPrunedFragments`, `node_snapshot_deletions_fill_filesystem` |
 | Deleted files keep their space for the retention, also on a full cluster | No fix is possible: the retention is a promise | Ran `TestKnownBugDeletedFileKeepsItsSpaceOnFullMembers` |
 | Overwrites are refused with 75% live data | Open: [earlier compaction](full-nodes.md) did not suffice. On an overloaded disk, a round of compaction took 1.5 to 2.3 s for 9 MiB of segments that were mostly live, against 3 MiB/s of new fragments. Pruning kept up. Delaying the saves would only make them time out | Ran `space_overwrites_refused_at_75_percent` twice, once with timings |
-| A copied range keeps its whole source | Open. References are counted for each blob, so freeing stripes changes the format. Streaming partial ranges would stream nearly every multipart copy of a large file | `storage_range_copy_keeps_whole_source`; read, no fix tried |
+| A copied range keeps its whole source | [Open](open-node-waits-and-leaks.md). References are counted for each blob, so freeing stripes changes the format. Streaming partial ranges would stream nearly every multipart copy of a large file | `storage_range_copy_keeps_whole_source`; read, no fix tried |
 | A deleted allocation keeps 32 batches | Open. Later batches read them to detect duplicates, and the digest covers the results, so dropping them changes the format | Ran `core_deleted_allocation_keeps_last_batches`, which had lacked its Go program. No fix tried |
 | A new pruning member restarts the ages of versions | A documented limit. It only delays a prune | Ran `TestKnownBugNewPruningMemberRestartsVersionAges`. No fix tried |
 
@@ -78,7 +78,7 @@ Only those with a test were run. Each is a documented wait or a late report, and
 | The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open; no fix tried. Reproduced only in virtual time, with 8,192 fragments and slow pages (`TestKnownBugFinalPassListsEveryStagedFragment`) |
 | A damaged fragment of an undecided write costs a handover one timeout | Open; no fix tried. The successor would otherwise commit the batch without knowing that it lacks the fragment (`TestKnownBugDamagedTentativeFragmentStallsAHandover`) |
 | During the salvage of a replaced node, a file can be named as lost until the next pass | Open; read, and no fix tried. The file is unreadable during that time ([limits](replaced-node-salvage.md)) |
-| A deleted allocation with fewer than 6 voters keeps an undecided batch | Open, with no fix tried (`TestKnownBugDeletedAllocationWithFiveVotersKeepsUndecidedBatch`) |
+| A deleted allocation with fewer than 6 voters keeps an undecided batch | [Open](open-node-waits-and-leaks.md), because a fix needs a purge (`TestKnownBugDeletedAllocationWithFiveVotersKeepsUndecidedBatch`) |
 | An upload's stripe that lacks holders is unreported for 1.5 s | The commit confirms it again |
 | A node that was replaced before its salvage does not serve from its earlier store | [Fixed](replaced-node-salvage.md) |
 
