@@ -158,7 +158,11 @@ func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, ou
 			n = f.getHandleNode(f.getHandle(in.Fh()))
 		}
 		defer f.fillAttributeReply(n, out)
-		return f.refreshIfExpired(ctx, n)
+		if err := f.refreshIfExpired(ctx, n); err != nil {
+			return err
+		}
+		f.compareListing(ctx, n)
+		return nil
 	})
 }
 
@@ -241,8 +245,12 @@ func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attr
 			n.entry.applyContentResult(result)
 		}
 		n.entry.attributes = changes.applyTo(n.entry.attributes)
+		contentKnownAt := n.entry.version
 		if n.entry.applyResult(result); isConditional {
 			n.entry.fileVersion = result.Version
+		} else if n.fileType.IsRegular() {
+			// The change succeeds on any content, so a concurrent read at a lower version may still have a later one.
+			n.entry.version, n.entry.attributeVersion = contentKnownAt, result.Version
 		}
 	}
 	if n.fileType.IsDir() {

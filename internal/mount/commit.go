@@ -39,6 +39,9 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	if err := f.adoptUncertainSave(ctx, n); err != nil {
 		return err
 	}
+	if e.isPartial {
+		return f.commitConflictCopy(ctx, n)
+	}
 	if f.runLocked(n.applyOwnerBase); !e.isOutdated || e.size == 0 && n.entry.size == 0 {
 		commit := f.commitIfUnchanged
 		if e.isAppend && e.size > 0 {

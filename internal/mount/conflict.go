@@ -23,6 +23,8 @@ const (
 	maxAuthorLength    = 32
 	maxExtensionLength = 32
 	maxConflictNames   = 1000
+	// partialPrefix precedes the author in the name of a copy that has only the changed ranges.
+	partialPrefix = "partial-"
 )
 
 // makeConflictName returns NAME.conflict-AUTHOR-TIME.EXTENSION, with index after the time from 2 on. It shortens NAME to fit.
@@ -52,9 +54,9 @@ func truncateText(text string, maxLength int) string {
 }
 
 // createConflictCopy calls create with conflict names for name until one is not taken.
-func (f *fileSystem) createConflictCopy(name string, create func(copyName string) error) (copyName string, err error) {
+func createConflictCopy(name, author string, create func(copyName string) error) (copyName string, err error) {
 	for index := 1; index <= maxConflictNames; index++ {
-		copyName = makeConflictName(name, f.author, time.Now(), index)
+		copyName = makeConflictName(name, author, time.Now(), index)
 		if err = create(copyName); !isNameTaken(err) {
 			break
 		}
@@ -72,7 +74,11 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 		n.detachFromParent()
 		n.entry.stamp = stamp{fileID: makeFileID(rand.Uint64())}
 	})
-	copyName, err := f.createConflictCopy(name, func(copyName string) error {
+	author := f.author
+	if n.edit.isPartial {
+		author = partialPrefix + author
+	}
+	copyName, err := createConflictCopy(name, author, func(copyName string) error {
 		f.runLocked(func() { n.name = copyName })
 		for {
 			if err := f.commitDraft(ctx, n, replaceBase); !errors.Is(err, errHiddenPath) {
@@ -95,13 +101,23 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 	return nil
 }
 
+// dropPrunedRanges follows a save that needs the unchanged ranges of a pruned version. The changed ones can still be a conflict copy.
+// The caller holds the lock of n.
+func (f *fileSystem) dropPrunedRanges(n *node) {
+	e := n.edit
+	dropped := e.draft.DropStoredRanges()
+	f.runLocked(func() { e.shared, e.isAppend, e.isPartial = sharedContent{}, false, true })
+	f.config.Logger.Error("the version that a program has changed is pruned, so its conflict copy has zeros for the unchanged ranges",
+		"path", f.describeNode(n), "missing_range_count", len(dropped), "first_missing_ranges", dropped[:min(len(dropped), maxLoggedRanges)])
+}
+
 // keepRenamedFile copies source beside the file that its rename may not replace. Repeated renames make one copy.
 func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, name string) (copyName string, err error) {
 	var isCopied bool
 	if f.runLocked(func() { isCopied = source.copiedStamp == source.entry.stamp }); isCopied {
 		return "", nil
 	}
-	return f.createConflictCopy(name, func(copyName string) error {
+	return createConflictCopy(name, f.author, func(copyName string) error {
 		return f.commitInDirectories(ctx, []*node{parent}, sharedWeight, func(m *engine.Mutation) {
 			copyPath := parent.getPath() + copyName
 			requireAbsentName(m, copyPath)

@@ -53,6 +53,8 @@ type edit struct {
 	editLocks
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated bool
+	// isPartial means that the draft has lost its unchanged ranges, so it can only be a conflict copy.
+	isPartial bool
 	// isRedirected means that the handle of the last change is used as a shell's redirection is. Only the mutex guards it.
 	isRedirected bool
 	// inheritedFailure, unless 0, is that of an earlier edit, whose change this one does not make up for. Only the mutex guards it.

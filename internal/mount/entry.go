@@ -42,6 +42,8 @@ type entry struct {
 	// version is a version of the allocation at which the entry was current, and readAt a time.
 	version uint64
 	readAt  time.Time
+	// attributeVersion, if above version, is that of this mount's last change of attributes.
+	attributeVersion uint64
 	// isRemoved means that nothing had the directory's path at version, and hasSuccessor that another directory has it since.
 	isRemoved, hasSuccessor bool
 	// hasContentAtMarkerPath means that a file with content has the path of the directory's marker, and is none.

@@ -125,22 +125,34 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 	return err
 }
 
+// readListing completes query, whose StartAfter is relative to directory. It also returns the path of that.
+func (f *fileSystem) readListing(ctx context.Context, directory *node, query history.Query) (string, *history.Answer, error) {
+	v, startedAt, isFirstPage := directory.volume, time.Now(), query.StartAfter == ""
+	if err := v.pathLock.Acquire(ctx, sharedWeight); err != nil {
+		return "", nil, err
+	}
+	defer v.pathLock.Release(sharedWeight)
+	f.runLocked(func() { query.Path = directory.getPath() })
+	query.Kind, query.Delimiter, query.WithMarkers, query.StartAfter = history.QueryList, "/", true, query.Path+query.StartAfter
+	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
+	if err == nil && isFirstPage {
+		f.runLocked(func() {
+			directory.listedAt = startedAt
+			directory.recordListing(query.Path, result.Answer)
+		})
+	}
+	return query.Path, result.Answer, err
+}
+
 // listFiles reads the page after l.startAfter. It omits the names that Linux cannot represent, and those that another type has.
 func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing) (page []listedName, err error) {
 	v, startedAt := directory.volume, time.Now()
-	if err := v.pathLock.Acquire(ctx, sharedWeight); err != nil {
-		return nil, err
-	}
-	query := history.Query{Kind: history.QueryList, Delimiter: "/", WithMarkers: true, Limit: listingPageSize}
-	f.runLocked(func() { query.Path = directory.getPath() })
-	query.StartAfter = query.Path + l.startAfter
-	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
-	v.pathLock.Release(sharedWeight)
+	path, answer, err := f.readListing(ctx, directory, history.Query{StartAfter: l.startAfter, Limit: listingPageSize})
 	if err == nil {
-		err = f.confirmDirectory(ctx, directory, result.Answer.Version)
+		err = f.confirmDirectory(ctx, directory, answer.Version)
 	}
 	if err == nil {
-		err = f.confirmUnmarkedDirectories(ctx, directory, findLastFileVersion(result.Answer))
+		err = f.confirmUnmarkedDirectories(ctx, directory, findLastFileVersion(answer))
 	}
 	if err != nil {
 		return nil, err
@@ -149,16 +161,16 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 	for i := range l.page {
 		isListed[l.page[i].name] = true
 	}
-	for i := range result.Answer.Entries {
-		stored := &result.Answer.Entries[i]
+	for i := range answer.Entries {
+		stored := &answer.Entries[i]
 		found := f.convertEntry(stored)
-		found.version, found.readAt, l.startAfter = result.Answer.Version, startedAt, stored.Path[len(query.Path):]
+		found.version, found.readAt, l.startAfter = answer.Version, startedAt, stored.Path[len(path):]
 		name := strings.TrimSuffix(l.startAfter, found.suffix)
-		if !isListed[name] && !l.localNames[name] && checkName(query.Path, name, 0) == nil && !strings.Contains(name, "\x00") {
+		if !isListed[name] && !l.localNames[name] && checkName(path, name, 0) == nil && !strings.Contains(name, "\x00") {
 			page, isListed[name] = append(page, listedName{name, found.fileID ^ v.inodeMask, found}), true
 		}
 	}
-	l.isComplete = !result.Answer.Truncated
+	l.isComplete = !answer.Truncated
 	return page, nil
 }
 

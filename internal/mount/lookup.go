@@ -117,6 +117,10 @@ func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 	if mayCacheName && (n.fileType.IsDir() || n.fileType.IsRegular() && !f.isUsedBySamba.Load()) {
 		out.SetEntryTimeout(out.AttrTimeout())
 		n.recordCachedName()
+		// A lookup does not say whether it is part of a stat. That then sends a request of its own.
+		if n.hasComparedListing() && time.Since(n.listedAt) > cacheTimeout {
+			out.SetAttrTimeout(0)
+		}
 	} else if time.Since(n.cachedAt) > cacheTimeout {
 		// The kernel may process two replies that are closer in either order.
 		n.cachedAt = time.Time{}
@@ -293,7 +297,7 @@ func (f *fileSystem) mergeEntry(n *node, found *entry, locked *node) bool {
 // updateEntry takes a later reading of the same content.
 func (n *node) updateEntry(found *entry) {
 	known := n.entry
-	if found.version >= known.version {
+	if found.version >= max(known.version, known.attributeVersion) {
 		n.entry = *found
 	}
 	if n.entry.readAt, n.entry.content = found.readAt, found.content; found.content == nil {

@@ -117,7 +117,13 @@ func (f *fileSystem) createName(
 		}
 		f.runLocked(func() {
 			parent.recordNameChange()
-			f.fillEntry(f.addNode(parent.volume, parent, name, created), out, true)
+			n := f.addNode(parent.volume, parent, name, created)
+			// The creator of a directory knows its names too.
+			if mode.IsDir() {
+				n.listedAt = created.readAt
+				n.recordListing("", &history.Answer{Version: created.version})
+			}
+			f.fillEntry(n, out, true)
 		})
 		return nil
 	})

@@ -39,6 +39,8 @@ type node struct {
 	removalVersion uint64
 	// lookupVersion is the last version at which a name of the directory was read.
 	lookupVersion uint64
+	// listedAt is the start of the last read of the directory's first page.
+	listedAt time.Time
 	// unmarkedVersion, unless 0, is the last version at which the directory was known to have its path, and had no marker.
 	unmarkedVersion uint64
 	// isRenamedAway means that another machine has renamed the directory since, and that its path has other files.

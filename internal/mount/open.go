@@ -143,7 +143,11 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	mayNeedBranch := n.trunk != nil || h.isWritable && (n.hasOtherWriter(opener.userID) || n.hasOtherAppender(opener))
-	if (mayNeedBranch || n.volume.flockedIDs[n.entry.fileID]) && f.supportsDirectIO() {
+	// The mount must see the first read of a writer, which the pages of another process would hide.
+	hasUnreadWriter := slices.ContainsFunc(n.handles, func(other *fileHandle) bool {
+		return other.isWritable && other.isUnread && other.opener != opener
+	})
+	if (mayNeedBranch || hasUnreadWriter || n.volume.flockedIDs[n.entry.fileID]) && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	f.bypassCacheForAppends(h, flags, out)

@@ -137,6 +137,10 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 		if err = f.commitEdit(ctx, n); errors.Is(err, engine.ErrContentExpired) && e.draft.RepeatUploads() {
 			err = f.commitEdit(ctx, n)
 		}
+		if errors.Is(err, engine.ErrVersionPruned) {
+			f.dropPrunedRanges(n)
+			err = f.commitEdit(ctx, n)
+		}
 	}
 	if errors.Is(err, engine.ErrLockLost) {
 		f.runLocked(func() { e.isFenced = true })

@@ -51,7 +51,7 @@ func (v *volume) addSaveAttempt(path string, saver process, replaced stamp, atte
 // recordUncertainSave follows a commit of the edit of n with an unknown outcome. The caller holds both locks.
 func (n *node) recordUncertainSave() {
 	// A time that the program has set may be that of another's save too.
-	if e := n.edit; !e.isAppend && !e.isOutdated && e.attributes[posixattr.ModTimeKey] == nil {
+	if e := n.edit; !e.isAppend && !e.isOutdated && !e.isPartial && e.attributes[posixattr.ModTimeKey] == nil {
 		attempt := saveAttempt{stamp{fileID: n.entry.fileID}, posixattr.FormatTime(e.modTime)}
 		e.uncertainSave = n.volume.addSaveAttempt(n.getPath(), e.saver, n.entry.stamp, attempt)
 	}

@@ -101,8 +101,9 @@ func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, i
 		Store:  content.Store{Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache},
 		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{}, flockedIDs: map[uint64]bool{},
 		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: makeBaseTable(&f.threads),
-		inodeOwnerIDs: map[uint64]uint64{}, directoryTimes: directoryTimes{changes: map[uint64]nameChange{}, startedAt: f.startedAt},
-		shownIDs: map[uint64]shownID{}, lateSaves: map[*fileHandle]time.Time{}, uncertainSaves: map[string]*uncertainSave{},
+		inodeOwnerIDs:  map[uint64]uint64{},
+		directoryTimes: directoryTimes{changes: map[uint64]nameChange{}, listings: map[uint64]listingDigest{}, startedAt: f.startedAt},
+		shownIDs:       map[uint64]shownID{}, lateSaves: map[*fileHandle]time.Time{}, uncertainSaves: map[string]*uncertainSave{},
 	}
 }
 

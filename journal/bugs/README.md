@@ -143,6 +143,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A creation by an append erased its process's base](mount-creation-by-append-erases-base.md)
 - [A quota dropped the writes of a mapping](mount-quota-drops-mapped-writes.md)
 - [A directory that was renamed and back left its open files behind](mount-returned-directory-has-two-nodes.md)
+- [A change of the mode made an overlapping open stale](mount-mode-change-hides-save.md)
+- [A read from another process's pages gave a lock's holder a conflict](mount-cached-read-under-lock.md)
+- [Changes to a pruned version were kept only in the cache directory](mount-pruned-base-keeps-no-copy.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)
@@ -331,7 +334,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
 - Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
-- Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
+- Open: [Another machine adds a file to a large directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
 - Open: [A lock holder has descriptors from before and after another mount's save: one misses the other's writes until `fsync` or a lock call](open-mount-locked-write-is-hidden-from-earlier-descriptor.md)
 - Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)

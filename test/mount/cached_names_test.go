@@ -26,7 +26,7 @@ var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"OpenOfReplacedLink": testOpenOfReplacedLink, "OpenWithoutLookup": testOpenWithoutLookup, "RenameToOwnName": testRenameToOwnName,
 	"RemovalOfCachedName": testRemovalOfCachedName, "ReusedSnapshotName": testReusedSnapshotName,
 	"RenameDeletesOnlyOtherType": testRenameDeletesOnlyOtherType, "CopyAfterRemoteAppend": testCopyAfterRemoteAppend,
-	"LockExpiresRemovedNames": testLockExpiresRemovedNames,
+	"LockExpiresRemovedNames": testLockExpiresRemovedNames, "OpenBesideChangeOfMode": testOpenBesideChangeOfMode,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -244,4 +244,25 @@ func testLockExpiresRemovedNames(t *testing.T, f *fixture) {
 	require.NoError(t, cmp.Or(os.Remove(f.second.getPath("file")), os.Remove(f.second.getPath("directory")), lockFile(lock, unix.LOCK_EX)))
 	require.ErrorIs(t, unix.Access(f.first.getPath("file"), unix.F_OK), unix.ENOENT)
 	require.ErrorIs(t, unix.Stat(f.first.getPath("directory"), new(unix.Stat_t)), unix.ENOENT)
+}
+
+// testOpenBesideChangeOfMode changes the mode without a pause, so that some changes fall between the read of an open and its reply.
+func testOpenBesideChangeOfMode(t *testing.T, f *fixture) {
+	f.second.writeFile("file", "0")
+	for index := range 30 {
+		earlier := f.first.openFile("file", os.O_RDONLY)
+		var isDone atomic.Bool
+		var changes errgroup.Group
+		changes.Go(func() (err error) {
+			for err == nil && !isDone.Load() {
+				err = earlier.Chmod(0o644)
+			}
+			return err
+		})
+		f.second.writeFile("file", fmt.Sprint(index))
+		content, err := os.ReadFile(f.first.getPath("file"))
+		isDone.Store(true)
+		require.NoError(t, cmp.Or(err, changes.Wait(), earlier.Close()))
+		require.Equal(t, fmt.Sprint(index), string(content))
+	}
 }

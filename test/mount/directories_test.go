@@ -24,7 +24,7 @@ var directoryTests = map[string]func(*testing.T, *fixture){
 	"LongestPaths": testLongestPaths, "RenameOfCachedDirectory": testRenameOfCachedDirectory,
 	"ReturnedDirectory": testReturnedDirectory, "DirectoryReturnsByName": testDirectoryReturnsByName,
 	"RefilledUnmarkedDirectory": testRefilledUnmarkedDirectory, "UnmarkedDirectoryOutlivesItsFiles": testUnmarkedDirectoryOutlivesItsFiles,
-	"UnmarkedDirectoryWithoutHistory": testUnmarkedDirectoryWithoutHistory,
+	"UnmarkedDirectoryWithoutHistory": testUnmarkedDirectoryWithoutHistory, "DirectoryTimeFollowsOtherMount": testDirectoryTimeFollowsOtherMount,
 }
 
 // openDirectory returns a descriptor, which refers to the directory as a working directory does.
@@ -240,4 +240,17 @@ func testLongestPaths(t *testing.T, f *fixture) {
 	f.PutFile(parent+strings.Repeat("s", client.MaxPathLength-len(parent)-2)+"/f", []byte("content"))
 	require.Equal(t, "contentcontent", f.first.requireScript("find . -type f -execdir cat {} +"))
 	require.Empty(t, f.first.requireScript("rm -r d*; ls"))
+}
+
+func testDirectoryTimeFollowsOtherMount(t *testing.T, f *fixture) {
+	f.second.requireScript("mkdir changed unchanged; touch changed/old unchanged/file")
+	for directory, script := range map[string]string{".": "touch new", "changed": "mv changed/old changed/new"} {
+		f.first.listNames(directory)
+		f.first.listNames("unchanged")
+		before, unchanged := f.first.statFile(directory).Mtim, f.first.statFile("unchanged").Mtim
+		f.second.requireScript("echo content >unchanged/file; " + script)
+		waitUntil(t, func() bool { return f.first.statFile(directory).Mtim != before })
+		f.first.listNames("unchanged")
+		require.Equal(t, unchanged, f.first.statFile("unchanged").Mtim)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,7 +51,8 @@ func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
 	})
 	_, err = io.ReadAll(reader)
 	require.ErrorIs(t, err, unix.ESTALE, "the bug is fixed: expect the original content, and remove the known issue")
-	require.Error(t, writer.Close())
-	require.Empty(t, f.second.readConflictCopies(), "the bug is fixed: expect a conflict copy, and remove the known issue")
+	require.ErrorIs(t, writer.Close(), unix.ESTALE)
+	copies := readMatchingFiles(t, f.second.getPath("file.conflict-partial-*"))
+	require.True(t, slices.Equal([]string{"ours" + string(make([]byte, 1<<20-4))}, copies), "expected a copy of the changed range")
 	f.RequireFile("file", []byte("theirs"))
 }

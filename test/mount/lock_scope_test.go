@@ -318,3 +318,17 @@ func testCopyFromUnrefreshedFile(t *testing.T, f *fixture) {
 	_, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, 1<<20, 0)
 	require.Error(t, err)
 }
+
+// testReadUnderLockBesideViewer lets another process read between the holder's lock and its read.
+func testReadUnderLockBesideViewer(t *testing.T, f *fixture) {
+	f.PutFile("counter", []byte("1"))
+	holder := f.first.openFile("counter", os.O_RDWR)
+	require.Equal(t, "1", readStart(holder))
+	f.second.writeFile("counter", "2")
+	require.NoError(t, lockRange(holder, unix.F_WRLCK, 0, 0))
+	require.Equal(t, "2", f.first.requireScript("cat <>counter"))
+	require.Equal(t, "2", readStart(holder))
+	writeTextAt(t, holder, "3", 0)
+	require.NoError(t, lockRange(holder, unix.F_UNLCK, 0, 0))
+	f.RequireFile("counter", []byte("3"))
+}

@@ -26,6 +26,7 @@ func TestLocks(t *testing.T) {
 		"LockExpiresListedAttributes": testLockExpiresListedAttributes, "SaveReachesLockedNodes": testSaveReachesLockedNodes,
 		"UnlockWaitsForTruncation": testUnlockWaitsForTruncation, "CopyFromUnrefreshedFile": testCopyFromUnrefreshedFile,
 		"ConflictOfAnotherFile": testConflictOfAnotherFile, "CleanRestartKeepsLock": testCleanRestartKeepsLock,
+		"ReadUnderLockBesideViewer": testReadUnderLockBesideViewer,
 	})
 }
 

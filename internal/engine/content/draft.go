@@ -208,19 +208,36 @@ func (d *Draft) ReadAt(ctx context.Context, output []byte, offset int64) (err er
 // Range is the bytes from Start to before End.
 type Range struct{ Start, End int64 }
 
+// DropStoredRanges turns each piece of a stored version into a hole, and returns those ranges.
+func (d *Draft) DropStoredRanges() (dropped []Range) {
+	for _, found := range d.listPieces(0, d.size) {
+		if found.version != nil {
+			d.pieces.Delete(found)
+			dropped = appendRange(dropped, found)
+		}
+	}
+	return dropped
+}
+
+// appendRange joins the range of added to the last one if they are adjacent.
+func appendRange(ranges []Range, added piece) []Range {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].End == added.start {
+		ranges[last].End = added.end
+		return ranges
+	}
+	return append(ranges, Range{added.start, added.end})
+}
+
 // Export writes the bytes that need no member to output, at their offsets. It returns the other ranges, apart from holes.
 func (d *Draft) Export(output io.WriterAt) (missing []Range, err error) {
 	for _, exported := range d.listPieces(0, d.size) {
-		switch last := len(missing) - 1; {
-		case exported.segment != nil && exported.segment.spool != nil:
-			data := io.NewSectionReader(exported.segment.spool, exported.sourceOffset, exported.getLength())
-			if _, err := io.Copy(io.NewOffsetWriter(output, exported.start), data); err != nil {
-				return nil, err
-			}
-		case last >= 0 && missing[last].End == exported.start:
-			missing[last].End = exported.end
-		default:
-			missing = append(missing, Range{exported.start, exported.end})
+		if exported.segment == nil || exported.segment.spool == nil {
+			missing = appendRange(missing, exported)
+			continue
+		}
+		data := io.NewSectionReader(exported.segment.spool, exported.sourceOffset, exported.getLength())
+		if _, err := io.Copy(io.NewOffsetWriter(output, exported.start), data); err != nil {
+			return nil, err
 		}
 	}
 	return missing, nil
