@@ -21,6 +21,9 @@ type baseHolder struct {
 	minVersion uint64
 	// movedSource and movedTarget are the paths of its last rename of a file that was not temporary.
 	movedSource, movedTarget string
+	// deletedPath is that of its last deletion, which has removed deleted.
+	deletedPath string
+	deleted     *entry
 }
 
 func makeBaseHolder(p process, relatives []relative) *baseHolder {

@@ -257,13 +257,14 @@ func (t *baseTable) clearInheritedFailures(path string) {
 	})
 }
 
-// findFailure returns the error, or 0, with which a process of userID has failed to save the temporary file stored.
+// findFailure returns the error, or 0, of the last save of the temporary file stored. A conflict counts only for userID.
 // Many programs ignore the error of close, and would rename the file as if it had their content.
 func (t *baseTable) findFailure(path string, userID uint32, stored *entry) syscall.Errno {
 	for _, b := range t.getBases(path) {
 		// After a conflict, the path has another's file.
 		isSameFile := b.stamp == stored.stamp || b.failure == syscall.ESTALE
-		if b.failure != 0 && b.holder.userID == userID && isSameFile && (b.isTemporary() || stored.size == 0) {
+		isReported := b.holder.userID == userID || b.failure != syscall.ESTALE
+		if b.failure != 0 && isReported && isSameFile && (b.isTemporary() || stored.size == 0) {
 			return b.failure
 		}
 	}

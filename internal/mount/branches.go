@@ -41,6 +41,10 @@ func (f *fileSystem) getUserNode(nodeID uint64, userID uint32) *node {
 	if n == nil {
 		return nil
 	}
+	isJoined := func(h *fileHandle) bool { return h.kernelNode == n }
+	if len(n.handles) == 0 && n.joinedNode != nil && slices.ContainsFunc(n.joinedNode.handles, isJoined) {
+		return n.joinedNode
+	}
 	isOwnWriter := func(h *fileHandle) bool { return h.isWritable && h.opener.userID == userID }
 	for _, branch := range slices.Backward(n.branches) {
 		if slices.ContainsFunc(branch.handles, isOwnWriter) && !slices.ContainsFunc(n.handles, isOwnWriter) {
@@ -51,6 +55,9 @@ func (f *fileSystem) getUserNode(nodeID uint64, userID uint32) *node {
 }
 
 func (n *node) getKernelNode() *node { return cmp.Or(n.trunk, n) }
+
+// canBranch reports whether all handles of n belong to its own inode. The caller holds the mutex.
+func (n *node) canBranch() bool { return n.trunk == nil && len(n.listInodes()) == 1 }
 
 // hasChangesIn reports whether e may contain bytes that h has written. The caller holds the mutex.
 func (h *fileHandle) hasChangesIn(e *edit) bool { return h.changedEdit == e && !h.hasPendingTruncation }
@@ -72,7 +79,7 @@ func (f *fileSystem) separateUsers(h *fileHandle) (isSeparated bool) {
 	}
 	usesPages := func(open *fileHandle) bool { return !open.hasDirectWrites }
 	switch {
-	case n.trunk != nil:
+	case !n.canBranch():
 		return false
 	case !slices.ContainsFunc(own, usesPages):
 		f.addBranch(n, own).tryAcquireLock()
@@ -100,7 +107,7 @@ func (n *node) hasOtherAppender(opener process) bool {
 func (h *fileHandle) wouldDivertAppends() bool {
 	n := h.node
 	hasOnlyOthersAppends := n.edit == nil || n.edit.isAppend && h.changedEdit != n.edit
-	return n.trunk == nil && h.hasDirectWrites && n.hasOtherAppender(h.opener) && hasOnlyOthersAppends &&
+	return n.canBranch() && h.hasDirectWrites && n.hasOtherAppender(h.opener) && hasOnlyOthersAppends &&
 		h.base != n.entry.stamp && n.volume.bases.findOwnBase(n.getPath(), h.opener) != n.entry.stamp
 }
 
@@ -112,7 +119,7 @@ func (f *fileSystem) addBranch(trunk *node, handles []*fileHandle) *node {
 	for _, h := range handles {
 		h.node = branch
 	}
-	trunk.parent.updateDetachedEdits(branch)
+	trunk.parent.updateDetachedFiles(branch)
 	trunk.handles = slices.DeleteFunc(trunk.handles, func(h *fileHandle) bool { return h.node == branch })
 	return branch
 }

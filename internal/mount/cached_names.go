@@ -65,7 +65,7 @@ func (f *fileSystem) expireAttributes(ctx context.Context, h *fileHandle, l *own
 		}
 	})
 	for n, isOpen := range isOpenByName {
-		f.server.InodeNotify(n.id, withoutPages, 0)
+		f.invalidateInodes(n, withoutPages)
 		// An open file keeps its version, and a request does not tell its fstat from a stat of its name.
 		if isOpen {
 			if err := f.refreshNode(ctx, n, false); err != nil {

@@ -128,17 +128,15 @@ func (f *fileSystem) bypassOutdatedCache(h *fileHandle, out *fuse.OpenOut) {
 	}
 }
 
-// updateDetachedEdits adds to the list of the directory n, and removes the files that cannot get an edit. The caller holds the mutex.
-func (n *node) updateDetachedEdits(added ...*node) {
-	n.detachedEdits = slices.DeleteFunc(append(n.detachedEdits, added...), func(detached *node) bool {
-		return !slices.ContainsFunc(detached.handles, func(h *fileHandle) bool { return h.isWritable })
-	})
+// updateDetachedFiles adds to the list of the directory n, and removes the files that are closed. The caller holds the mutex.
+func (n *node) updateDetachedFiles(added ...*node) {
+	n.detachedFiles = slices.DeleteFunc(append(n.detachedFiles, added...), func(detached *node) bool { return len(detached.handles) == 0 })
 }
 
 // findOwnEdit returns the node, or nil, in which p has unsaved content for a name of the directory n that another file has by now.
 // A program that opens its output again, as ffmpeg does, must not read another's save into its own. The caller holds the mutex.
 func (n *node) findOwnEdit(name string, p process) *node {
-	for _, child := range slices.Backward(n.detachedEdits) {
+	for _, child := range slices.Backward(n.detachedFiles) {
 		e := child.edit
 		if e == nil || child.name != name || child.parent != n || child.isUnlinked || e.isAppend || e.hasFailed || e.isFenced || e.size == 0 {
 			continue

@@ -87,6 +87,8 @@ type modification struct {
 	isAppend bool
 	// writer is nil if a close must not save the change.
 	writer *process
+	// length is 0 unless the change is a write of that many bytes at offset.
+	offset, length int64
 	// lockOwner is 0 unless the request has one.
 	lockOwner uint64
 	// isOpening marks the truncation by an open, and beginsSave one that the kernel can still repeat.
@@ -163,6 +165,7 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 // modifyFile applies a change through h to the edit of its node.
 func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modification) error {
 	f.bindHandle(h, change.getWriter(h))
+	defer f.shareChange(h, change.offset, change.length, change.writer == nil && !change.isOpening)
 	locked, err := f.acquireHandleNode(ctx, h)
 	if err != nil {
 		return err

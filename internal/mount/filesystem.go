@@ -128,15 +128,29 @@ func (f *fileSystem) Forget(id, lookupCount uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if n := f.nodes[id]; n != nil && n.parent != nil {
-		if n.lookupCount -= lookupCount; n.lookupCount == 0 {
-			n.detachFromParent()
-			delete(f.nodes, id)
-			if n.volume != nil && n.volume.inodeOwnerIDs[n.entry.fileID] == id {
-				delete(n.volume.inodeOwnerIDs, n.entry.fileID)
-			}
+		f.forgetNode(n, lookupCount)
+	}
+}
+
+// forgetNode needs the mutex.
+func (f *fileSystem) forgetNode(n *node, lookupCount uint64) {
+	if n.lookupCount -= lookupCount; n.lookupCount == 0 {
+		n.detachFromParent()
+		delete(f.nodes, n.id)
+		if n.volume != nil && n.volume.inodeOwnerIDs[n.entry.fileID] == n.id {
+			delete(n.volume.inodeOwnerIDs, n.entry.fileID)
 		}
 	}
 }
 
 // invalidatePages makes the kernel read n again. The caller must hold no lock, because the kernel waits for reads in progress.
-func (f *fileSystem) invalidatePages(n *node) { f.server.InodeNotify(n.id, 0, 0) }
+func (f *fileSystem) invalidatePages(n *node) { f.invalidateInodes(n, 0) }
+
+// invalidateInodes drops the attributes of each inode of n, and its pages unless offset is withoutPages.
+func (f *fileSystem) invalidateInodes(n *node, offset int64) {
+	var inodes []*node
+	f.runLocked(func() { inodes = n.listInodes() })
+	for _, inode := range inodes {
+		f.server.InodeNotify(inode.id, offset, 0)
+	}
+}

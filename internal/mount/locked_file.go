@@ -97,7 +97,24 @@ func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
 
 // refreshLockedFile follows the acquisition of l through h. It refreshes each node through which the holder can read the file.
 func (f *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, l *ownedLock) error {
-	return f.refreshLockedNodes(ctx, h, l, nil)
+	for {
+		var before, after []*node
+		f.runLocked(func() { before = f.listLockedNodes(h.node, l) })
+		if err := f.refreshLockedNodes(ctx, h, l, nil); err != nil {
+			return err
+		}
+		// A concurrent lock may have moved the handles.
+		var isRefreshed bool
+		f.runLocked(func() {
+			after = f.listLockedNodes(h.node, l)
+			if isRefreshed = !slices.ContainsFunc(after, func(n *node) bool { return !slices.Contains(before, n) }); isRefreshed {
+				f.joinNodes(after)
+			}
+		})
+		if isRefreshed {
+			return nil
+		}
+	}
 }
 
 // shareSave follows a close or an fsync of h. It shows the saved content to the other nodes that a lock of its writer covers.

@@ -276,8 +276,18 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 		locked = f.listLockedNodes(n, l)
 	})
 	others = slices.DeleteFunc(others, func(other *node) bool { return slices.Contains(locked, other) })
+	var hasFailedJournal bool
 	for _, saved := range append(others, locked...) {
+		// A database without its journal may be neither complete nor recoverable. The save of a fenced edit keeps it locally.
+		if hasFailedJournal && slices.Contains(locked, saved) {
+			var isFenced bool
+			onFailure(saved)
+			if f.runLocked(func() { isFenced = saved.edit != nil && saved.edit.isFenced }); !isFenced {
+				continue
+			}
+		}
 		if saveErr := f.saveFile(ctx, saved, nil, nil); saveErr != nil {
+			hasFailedJournal = hasFailedJournal || !errors.Is(saveErr, errConflict) && !slices.Contains(locked, saved)
 			onFailure(saved)
 			// The close of another file reports its conflict. Here it would mean that the locked file was refused.
 			if !errors.Is(saveErr, errConflict) || slices.Contains(locked, saved) {

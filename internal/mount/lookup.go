@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -40,7 +41,8 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		var sender process
 		var mayHaveEdit bool
 		if f.runLocked(func() {
-			mayHaveEdit = len(parent.detachedEdits) > 0 || parent.children[name] != nil && parent.children[name].edit != nil
+			isEdited := func(child *node) bool { return child != nil && child.name == name && child.edit != nil }
+			mayHaveEdit = isEdited(parent.children[name]) || slices.ContainsFunc(parent.detachedFiles, isEdited)
 		}); mayHaveEdit {
 			sender = f.threads.findProcess(header)
 		}

@@ -237,6 +237,13 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 			m.AddCondition(base.makeCondition(path))
 			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})
 		}, func(result *history.Result) {
+			deleter, deleted := v.bases.getHolder(sender), n.entry
+			deleted.content, deleted.version = nil, result.Version-1
+			deleter.deletedPath, deleter.deleted = path, &deleted
+			// A process that has seen the file deletes it knowingly.
+			if v.bases.findBase(path, sender, &n.entry) != (stamp{}) || sender.isHidden() {
+				deleter.deletedPath = ""
+			}
 			v.bases.recordRemoval(path, sender, n.entry.stamp)
 			n.markRemoved(result)
 		})

@@ -31,10 +31,12 @@ type node struct {
 	// trunk is nil unless the node is one of the branches of that node, which is the kernel's inode of its handles.
 	trunk    *node
 	branches []*node
+	// joinedNode, unless nil, is the last node to which a lock has moved the handles of this inode.
+	joinedNode *node
 	// cachedAt is when the kernel was last permitted to use the file's name without a lookup, or zero after a later lookup.
 	cachedAt time.Time
-	// detachedEdits has the files that have lost their name in the directory while they were open, and may get an edit.
-	detachedEdits []*node
+	// detachedFiles has the files that have lost their name in the directory while they were open.
+	detachedFiles []*node
 	// removalVersion is the last version in which this mount removed a name from the directory.
 	removalVersion uint64
 	// lookupVersion is the last version at which a name of the directory was read.
@@ -116,7 +118,7 @@ func (n *node) detachFromParent() {
 	if n.isAttached() {
 		delete(n.parent.children, n.name)
 		if len(n.handles) > 0 {
-			n.parent.updateDetachedEdits(n)
+			n.parent.updateDetachedFiles(n)
 		}
 	}
 }

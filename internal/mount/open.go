@@ -21,6 +21,8 @@ import (
 type fileHandle struct {
 	opener                 process
 	isReadable, isWritable bool
+	// kernelNode is the inode that the kernel has opened.
+	kernelNode *node
 	// isAppend is O_APPEND at the open.
 	isAppend  bool
 	readAhead content.ReadAhead
@@ -126,7 +128,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 // addHandle needs the mutex.
 func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.OpenOut) *fileHandle {
 	opened := &creation{startedAt: time.Now(), minVersion: n.entry.version}
-	h := &fileHandle{node: n, opener: opener, handleBase: makeHandleBase(n, opener, opened)}
+	h := &fileHandle{node: n, kernelNode: n.getKernelNode(), opener: opener, handleBase: makeHandleBase(n, opener, opened)}
 	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
 	h.isAppend = h.isWritable && flags&syscall.O_APPEND != 0
 	f.lastID++
@@ -147,7 +149,7 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 	hasUnreadWriter := slices.ContainsFunc(n.handles, func(other *fileHandle) bool {
 		return other.isWritable && other.isUnread && other.opener != opener
 	})
-	if (mayNeedBranch || hasUnreadWriter || n.volume.flockedIDs[n.entry.fileID]) && f.supportsDirectIO() {
+	if (mayNeedBranch || hasUnreadWriter || n.hasEarlierHandle(opener) || n.volume.flockedIDs[n.entry.fileID]) && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	f.bypassCacheForAppends(h, flags, out)
@@ -159,11 +161,12 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 
 // removeHandle needs the mutex.
 func (f *fileSystem) removeHandle(n *node, id uint64) {
-	n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == f.fileHandles[id] })
+	removed := f.fileHandles[id]
+	n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == removed })
 	delete(f.fileHandles, id)
 	maps.DeleteFunc(n.volume.shownIDs, func(_ uint64, shown shownID) bool { return len(shown.node.handles) == 0 })
 	n.releaseSavedContent()
-	n.parent.updateDetachedEdits()
+	n.parent.updateDetachedFiles()
 	f.removeUnusedBranch(n)
 }
 
@@ -246,6 +249,9 @@ func (f *fileSystem) releaseHandle(id uint64) {
 	})
 	if isAbandoned {
 		f.finishEdit(n)
+	}
+	if h.kernelNode != n.getKernelNode() {
+		f.Forget(n.id, 1) // See joinNodes.
 	}
 }
 

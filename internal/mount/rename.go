@@ -116,11 +116,17 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	var path string
 	var changeVersion uint64
 	var isChecked, isSeen bool
+	var replaced entry
 	f.runLocked(func() {
 		if r.replaced == nil && r.target != nil {
 			found = r.target.entry
 		}
 		opened, path = v.bases.findOrigin(r.source.getPath(), r.sender, r.source.entry.stamp), r.newParent.getPath()+r.newName
+		// Some libraries delete the target first, as Java's Files.move does.
+		replaced = found
+		if deleter := v.bases.getHolder(r.sender); !found.isPresent() && deleter.deletedPath == path {
+			found = *deleter.deleted
+		}
 		isChecked = r.mayReplace && opened != nil && r.findTargetBase(path, &found) == stamp{}
 		isSeen = v.bases.isSavedByUser(path, r.sender.userID, found.stamp)
 		changeVersion = findExtendedVersion(v.bases.getBases(path), r.sender.userID, &found)
@@ -128,7 +134,7 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	if r.replaced = nil; !isChecked || !found.fileType.IsRegular() {
 		return nil
 	}
-	if r.replaced = &found; isSeen || found.size == 0 || changeVersion <= opened.minVersion {
+	if r.replaced = &replaced; isSeen || found.size == 0 || changeVersion <= opened.minVersion {
 		return nil
 	}
 	var version uint64
@@ -146,7 +152,27 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	if err == nil && result.Answer.File != nil && makeEntry(path, result.Answer.File).stamp == found.stamp {
 		return nil
 	}
-	return f.resolveRenameConflict(ctx, r, path, true)
+	err = f.resolveRenameConflict(ctx, r, path, true)
+	if errors.Is(err, errConflict) && !replaced.isPresent() {
+		return cmp.Or(f.restoreTarget(ctx, r, &found), err)
+	}
+	return err
+}
+
+// restoreTarget undoes the sender's deletion of the target, which has turned out to be the first step of a refused save.
+func (f *fileSystem) restoreTarget(ctx context.Context, r *rename, deleted *entry) error {
+	err := f.commitInDirectories(ctx, []*node{r.newParent}, sharedWeight, func(m *engine.Mutation) {
+		path := r.newParent.getPath() + r.newName
+		requireAbsentName(m, path)
+		m.AddChange(history.Change{Kind: history.ChangeCopyVersion, Source: path, Path: path, Version: deleted.version})
+	}, func(*history.Result) {
+		r.source.volume.bases.getHolder(r.sender).deletedPath = ""
+		r.newParent.recordNameChange()
+	})
+	if isNameTaken(err) {
+		return nil
+	}
+	return err
 }
 
 func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) error {
@@ -317,7 +343,7 @@ func (r *rename) applyFileRename(result *history.Result) {
 		r.target.isUnlinked = !r.target.hasOtherWriter(r.sender.userID)
 	}
 	r.moveSource(result)
-	source.creation = nil
+	source.creation, source.volume.bases.getHolder(r.sender).deletedPath = nil, ""
 	if source.fileType.IsRegular() {
 		source.volume.bases.recordRename(sourcePath, source.getPath(), r.sender, replaced, &source.entry)
 	}

@@ -29,6 +29,9 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 		if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 			change.lockOwner = in.LockOwner
 		}
+		if !change.isAppend {
+			change.offset, change.length = int64(in.Offset), int64(in.Size)
+		}
 		var hasRemainder bool
 		change.apply = func(ctx context.Context, e *edit) (err error) {
 			defer func() {
@@ -81,13 +84,11 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 // finishDirectWrite does what the kernel does after a cached write.
 func (f *fileSystem) finishDirectWrite(ctx context.Context, h *fileHandle, in *fuse.WriteIn, hasRemainder bool) error {
 	// Before Linux 6.19, the kernel drops the pages only before the write, so a concurrent read could restore their old content.
-	var n *node
 	var hasReader bool
 	if f.runLocked(func() {
-		n = h.node
-		hasReader = slices.ContainsFunc(n.handles, func(other *fileHandle) bool { return other.isReadable })
+		hasReader = h.node.trunk == nil && slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.isReadable })
 	}); hasReader {
-		f.server.InodeNotify(n.id, int64(in.Offset), int64(in.Size))
+		f.server.InodeNotify(h.kernelNode.id, int64(in.Offset), int64(in.Size))
 	}
 	// RWF_DSYNC and RWF_SYNC set this flag for one write.
 	if in.Flags&syscall.O_DSYNC != 0 && !hasRemainder {

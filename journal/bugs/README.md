@@ -146,6 +146,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A change of the mode made an overlapping open stale](mount-mode-change-hides-save.md)
 - [A read from another process's pages gave a lock's holder a conflict](mount-cached-read-under-lock.md)
 - [Changes to a pruned version were kept only in the cache directory](mount-pruned-base-keeps-no-copy.md)
+- [A lock's holder did not read its own writes through an earlier descriptor](mount-locked-write-is-hidden-from-earlier-descriptor.md)
+- [An unlock saved a database whose journal it could not save](mount-unlock-saves-database-without-journal.md)
+- [A deletion before the rename hid an overlapping save](mount-deletion-before-rename.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)
@@ -336,7 +339,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
 - Open: [Another machine adds a file to a large directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
-- Open: [A lock holder has descriptors from before and after another mount's save: one misses the other's writes until `fsync` or a lock call](open-mount-locked-write-is-hidden-from-earlier-descriptor.md)
 - Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)

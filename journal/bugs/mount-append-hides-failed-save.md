@@ -8,6 +8,8 @@ Found by an independent test of the mount, by a model.
 
 **Fix.** An edit inherits the failure, unless it writes the whole content. So does a creation by `O_APPEND`. An inherited failure refuses one rename, or a log that has lost a line could never be rotated.
 
-**Test.** `TestConflicts/AppendAfterFailedSave`, which failed before.
+A rename by another user, as by `sudo mv`, missed the failure too. It now counts for all users.
+
+**Test.** `TestConflicts/AppendAfterFailedSave` and `TestPrivilegedSetups/OtherUserRenamesFailedSave`, which failed before.
 
 **Cost.** None without a failure.

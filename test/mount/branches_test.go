@@ -95,3 +95,13 @@ func testRedirectedOutput(t *testing.T, f *fixture) {
 		require.Equal(t, []string{"one\n"}, readMatchingFiles(t, m.getPath(name+".conflict-*")))
 	}
 }
+
+func testOtherUserRenamesFailedSave(t *testing.T, f *fixture) {
+	requirePrograms(t, "setpriv")
+	m := f.startSharedMount()
+	f.PutFile("report", []byte("old"))
+	f.Cluster.MustRun("allocation", "set", f.GetName(), "--quota", "1000")
+	_, err := m.runScript("touch temporary; head -c 2000 /dev/zero >temporary || true; " + asOtherUser + "mv temporary report")
+	require.Error(t, err)
+	f.RequireFile("report", []byte("old"))
+}

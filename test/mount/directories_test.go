@@ -24,7 +24,8 @@ var directoryTests = map[string]func(*testing.T, *fixture){
 	"LongestPaths": testLongestPaths, "RenameOfCachedDirectory": testRenameOfCachedDirectory,
 	"ReturnedDirectory": testReturnedDirectory, "DirectoryReturnsByName": testDirectoryReturnsByName,
 	"RefilledUnmarkedDirectory": testRefilledUnmarkedDirectory, "UnmarkedDirectoryOutlivesItsFiles": testUnmarkedDirectoryOutlivesItsFiles,
-	"UnmarkedDirectoryWithoutHistory": testUnmarkedDirectoryWithoutHistory, "DirectoryTimeFollowsOtherMount": testDirectoryTimeFollowsOtherMount,
+	"UnmarkedDirectoryWithoutHistory": testUnmarkedDirectoryWithoutHistory,
+	"DirectoryTimeFollowsOtherMount":  testDirectoryTimeFollowsOtherMount,
 }
 
 // openDirectory returns a descriptor, which refers to the directory as a working directory does.

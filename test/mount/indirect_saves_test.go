@@ -20,6 +20,7 @@ var indirectSaveTests = map[string]func(*testing.T, *fixture){
 	"RefusedTruncationOfLog": testRefusedTruncationOfLog, "ReopenedOutput": testReopenedOutput,
 	"AppendAfterFailedSave": testAppendAfterFailedSave, "OpenBeforeLockIsNoRead": testOpenBeforeLockIsNoRead,
 	"CreationByAppend": testCreationByAppend, "MappedWritesBeyondQuota": testMappedWritesBeyondQuota,
+	"DeletionBeforeRename": testDeletionBeforeRename,
 }
 
 func testFileReturnsAfterDirectoryRename(t *testing.T, f *fixture) {
@@ -174,4 +175,20 @@ func testMappedWritesBeyondQuota(t *testing.T, f *fixture) {
 	require.NoError(t, unix.Munmap(mapping))
 	require.ErrorIs(t, file.Close(), syscall.EDQUOT)
 	require.Equal(t, []string{content}, f.first.readUnsavedFiles())
+}
+
+// testDeletionBeforeRename makes the calls of Java's Files.move with REPLACE_EXISTING.
+func testDeletionBeforeRename(t *testing.T, f *fixture) {
+	f.PutFile("unchanged", []byte("original"))
+	for name, expected := range map[string]error{"changed": syscall.ESTALE, "unchanged": nil} {
+		f.first.writeFile(name+".new", "ours")
+		if expected != nil {
+			f.PutFile(name, []byte("theirs"))
+		}
+		require.NoError(t, syscall.Unlink(f.first.getPath(name)))
+		require.ErrorIs(t, os.Rename(f.first.getPath(name+".new"), f.first.getPath(name)), expected)
+	}
+	f.RequireFile("changed", []byte("theirs"))
+	f.RequireFile("unchanged", []byte("ours"))
+	require.Equal(t, []string{"ours"}, f.second.readConflictCopies())
 }

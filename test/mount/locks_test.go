@@ -26,7 +26,8 @@ func TestLocks(t *testing.T) {
 		"LockExpiresListedAttributes": testLockExpiresListedAttributes, "SaveReachesLockedNodes": testSaveReachesLockedNodes,
 		"UnlockWaitsForTruncation": testUnlockWaitsForTruncation, "CopyFromUnrefreshedFile": testCopyFromUnrefreshedFile,
 		"ConflictOfAnotherFile": testConflictOfAnotherFile, "CleanRestartKeepsLock": testCleanRestartKeepsLock,
-		"ReadUnderLockBesideViewer": testReadUnderLockBesideViewer,
+		"ReadUnderLockBesideViewer": testReadUnderLockBesideViewer, "HolderReadsOwnWrites": testHolderReadsOwnWrites,
+		"FailedJournalKeepsDatabase": testFailedJournalKeepsDatabase,
 	})
 }
 

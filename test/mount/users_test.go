@@ -33,7 +33,7 @@ func TestPrivilegedSetups(t *testing.T) {
 		"RedirectedOutput": testRedirectedOutput, "PatchOfUnsavedContent": testPatchOfUnsavedContent,
 		"CreationBelowReplacedDirectory": testCreationBelowReplacedDirectory, "LongAppendCalls": testLongAppendCalls,
 		"HiddenViewerAdvancesNoEditor": testHiddenViewerAdvancesNoEditor, "HiddenProcessSavesAfterReload": testHiddenProcessSavesAfterReload,
-		"HiddenProcessesSaveUnderLock": testHiddenProcessesSaveUnderLock,
+		"HiddenProcessesSaveUnderLock": testHiddenProcessesSaveUnderLock, "OtherUserRenamesFailedSave": testOtherUserRenamesFailedSave,
 	})
 }
 

@@ -1,0 +1,15 @@
+# A deletion before the rename hid an overlapping save
+
+Found by reading, by a model, and then reproduced.
+
+**How it showed.** Java's `Files.move` deletes the target, and then renames the temporary file. A process that had not read the target so replaced a colleague's overlapping save.
+
+**Cause.** The deletion of an unread file is permitted, and the rename found nothing to compare.
+
+**Fix.** The rename checks the file that its process has last deleted there. After an overlap it restores that version from the history, and is refused, with its conflict copy.
+
+**Left.** Without retention, the deleted version may be gone. The rename then fails, and its copy stays.
+
+**Test.** `TestConflicts/DeletionBeforeRename`, which failed before.
+
+**Cost.** The restored file has a new inode number.
