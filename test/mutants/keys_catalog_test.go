@@ -24,6 +24,9 @@ var _ = registerMutants([]mutant{
 		[]edit{{provisionalKeysFile, "submission.Progress.Position.ChangeSerial < mark.Serial", "true"}}},
 	{"key-of-an-image-lasts", imageKeysTest, []edit{{"controlplane/recovery/submissions.go", "hasBegun && precedesFirstNode(t)", "false"}}},
 	{"valid-key-of-an-image-is-revoked", imageKeysTest, []edit{{provisionalKeysFile, "record.Serial < stored.Serial", "false"}}},
+	{"unverified-state-denies-grants", "internal/controlplane/server.TestOutdatedNodesDenyNoAcknowledgedGrant", []edit{
+		{"controlplane/api/keys.go", "key != nil && key.MayLackGrants", "false"},
+	}},
 	{"adoption-is-undone", "internal/controlplane/recovery.TestAdoptionIsRecoveredInAnyOrder", []edit{
 		{"controlplane/recovery/catalog.go", "entry.NameSerial != stored.NameSerial", "false"},
 	}},

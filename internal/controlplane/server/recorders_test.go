@@ -200,11 +200,12 @@ func TestOutdatedNodesDenyNoAcknowledgedGrant(t *testing.T) {
 	startRecorders := c.hideChange(nodes, 4, func() error { return c.setGrant(key, film.Name, api.AccessRead) })
 	user := c.connectKey(key, c.addresses...)
 	peer := security.Peer{Role: security.RoleAccessKey, Name: key.ID, PublicKey: [32]byte(key.DerivePublicKey())}
-	require.ErrorIs(t, nodes[0].AuthorizePeer(t.Context(), peer, film.ID, api.AccessRead), api.ErrUnavailable)
+	waitUntil(t, func() bool { return getError(c.admin.GetKey(t.Context(), key.ID)) == nil })
+	require.ErrorIs(t, c.admin.AuthorizePeer(t.Context(), peer, film.ID, api.AccessRead), api.ErrUnavailable)
 	require.ErrorIs(t, getError(user.ResolveAllocation(newShortContext(t), film.Name)), api.ErrUnavailable)
 	startRecorders()
-	require.NoError(t, nodes[0].AuthorizePeer(t.Context(), peer, film.ID, api.AccessRead))
-	require.ErrorIs(t, nodes[0].AuthorizePeer(t.Context(), peer, film.ID, api.AccessWrite), api.ErrPermission)
+	require.NoError(t, c.admin.AuthorizePeer(t.Context(), peer, film.ID, api.AccessRead))
+	require.ErrorIs(t, c.admin.AuthorizePeer(t.Context(), peer, film.ID, api.AccessWrite), api.ErrPermission)
 }
 
 func TestRecoveryKeepsTheDrainOfANodeWithoutAGroup(t *testing.T) {
