@@ -72,7 +72,7 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 	if record != nil && from.maySee(c.mirror.State, record) {
 		return &record.Allocation, nil
 	}
-	if err := recovery.DenyGrant.CheckState(c.mirror.State); err != nil {
+	if err := recovery.DenyGrant.CheckState(c.mirror.State); err != nil && record != nil {
 		return nil, err
 	}
 	// A user learns only that its own allocation is gone, and nothing about other names.
