@@ -27,5 +27,6 @@ The format 3 release promises a rolling upgrade. Its nodes reject a batch of ano
 ## Cost
 
 - One byte in each reply to `Prepare` and `Accept`.
-- A new cluster starts at version 3 like any other, because empty controllers cannot tell it from a lost one. Its first seconds therefore have the rules of format 3.
+- A new cluster starts at version 3 like any other, because empty controllers cannot tell it from a lost one. At first it kept that for 3 s, in which two bugs' scripts still failed on the rules of format 3.
+  That delay serves only the gateways that a recovery has lost, so a state without a recovery now has none, and `dev up` waits for the raise.
 - The earlier CLI's comparison of histories shows no hash for the upgrading batch.

@@ -254,6 +254,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A power cut kept a replaced node from releasing its slot](power-cut-blocked-release.md)
 - [A repeated copy forgot the conflict of its first attempt](repeated-copy-forgot-conflict.md)
 - [After an append or a range write, a small file's ETag was no MD5](small-file-etag.md)
+- [The extent lists of earlier versions filled the disks outside the total quota](extent-lists-outside-quota.md)
+- [A deleted allocation kept its last 32 batches](deleted-allocation-kept-batches.md)
 - [A watch misjudged the gaps of the log](watch-gaps.md)
 - [The result of a repetition expired with its first attempt](repetition-result-expires-early.md)
 - [A new kind of change was permitted to users by default](rights-were-a-deny-list.md)
@@ -348,7 +350,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
 - Open: [Hundreds of files are closed at once on a mount: its memory exceeds its limits](open-stress-concurrent-saves-exceed-mount-memory.md)
 - Open: [Over 64 MiB of small random writes precede one save: it downloads the file many times](open-stress-random-writes-make-close-download-file-many-times.md)
-- Open: [A file with thousands of extents gets many small saves: their metadata fills the disks, outside the total quota](open-stress-range-saves-fill-disks-beyond-total-quota.md)
 - [Many writing processes stopped the release of spread content](spread-many-writers-stop-release.md)
 - [One absent member delayed the deletion of all spread content](spread-deletion-keeps-space-while-one-node-is-down.md)
 - [The expiry aborted a spread multipart upload during a part](spread-expiry-aborts-upload-with-running-part.md)

@@ -50,7 +50,7 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | Deleted files keep their space for the retention, also on a full cluster | No fix is possible: the retention is a promise | Ran `TestKnownBugDeletedFileKeepsItsSpaceOnFullMembers` |
 | Overwrites are refused with 75% live data | Open: [earlier compaction](full-nodes.md) did not suffice. On an overloaded disk, a round of compaction took 1.5 to 2.3 s for 9 MiB of segments that were mostly live, against 3 MiB/s of new fragments. Pruning kept up. Delaying the saves would only make them time out | Ran `space_overwrites_refused_at_75_percent` twice, once with timings |
 | A copied range keeps its whole source | [Open](open-node-waits-and-leaks.md). References are counted for each blob, so freeing stripes changes the format. Streaming partial ranges would stream nearly every multipart copy of a large file | `storage_range_copy_keeps_whole_source`; read, no fix tried |
-| A deleted allocation keeps 32 batches | Open. Later batches read them to detect duplicates, and the digest covers the results, so dropping them changes the format | Ran `core_deleted_allocation_keeps_last_batches`, which had lacked its Go program. No fix tried |
+| A deleted allocation keeps 32 batches | [Fixed](deleted-allocation-kept-batches.md) | Ran `core_deleted_allocation_keeps_last_batches`, which had lacked its Go program |
 | A new pruning member restarts the ages of versions | A documented limit. It only delays a prune | Ran `TestKnownBugNewPruningMemberRestartsVersionAges`. No fix tried |
 
 ## Load and hostile keys

@@ -37,6 +37,12 @@ var _ = registerMutants([]mutant{
 	{"lost-pruned-tail-is-released", "internal/node/repair.TestTentativeBatchOfAnotherPrunedLineageIsKept", []edit{
 		{"node/rebuild/release_tail.go", "reply.PrunedBallot != record.GetBallot()", "false"},
 	}},
+	{"deletion-keeps-large-records", "internal/replication/history.TestDeletedAllocationKeepsOnlySmallRecords", []edit{
+		{"replication/history/prune.go", "byteCount > maxFinalRecordBytes", "byteCount < 0"},
+	}},
+	{"extent-lists-are-free", "internal/replication/history.TestExtentListsOfEarlierVersionsCountTowardsTheTotalQuota", []edit{
+		{"replication/history/usage.go", "totalBytes+int64(a.state.ExtentListBytes) > quota", "totalBytes > quota"},
+	}},
 	{"usage-is-recounted-twice", "internal/node/gc.TestScrubCorrectsAWrongCountOnce", []edit{
 		{"replication/history/usage.go", " && !a.state.IsRecounted", ""},
 	}},

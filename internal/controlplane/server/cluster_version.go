@@ -19,10 +19,18 @@ import (
 // It never falls, because nodes record it and a recovery takes the highest. journal/versions.md has the reasons.
 
 const (
-	versionInterval = 500 * time.Millisecond
+	versionInterval = 200 * time.Millisecond
 	// raiseDelay lets the gateways that a recovery has lost register again. It exceeds their longest backoff.
 	raiseDelay = 3 * time.Second
 )
+
+// getRaiseDelay is 0 without a recovery, so that a new cluster's first writes have the newest rules.
+func getRaiseDelay(s *state.State) time.Duration {
+	if len(s.Header.Restorations) == 0 {
+		return 0
+	}
+	return raiseDelay
+}
 
 // findSupportedVersion returns the version to which the cluster may rise if all controllers support controllerVersion.
 func findSupportedVersion(t *state.Transaction, controllerVersion wire.Version) wire.Version {
@@ -56,7 +64,7 @@ func (c *controller) followClusterVersion(ctx context.Context) error {
 		supported := c.fetchSupportedVersion(ctx, current)
 		if supported <= current {
 			unsupportedAt = time.Now()
-		} else if time.Since(unsupportedAt) >= raiseDelay {
+		} else if time.Since(unsupportedAt) >= etcdmember.ReadState(c.mirror, getRaiseDelay) {
 			c.storeClusterVersion(ctx, supported)
 		}
 	}

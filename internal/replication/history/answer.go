@@ -42,6 +42,7 @@ func AnswerQueryWithCache(reader kv.Reader, allocation cluster.AllocationID, sta
 	case QueryState:
 		answer.State = new(*state)
 		answer.State.Horizon = max(state.Horizon, query.OldestVersion)
+		answer.State.Usage.StoredBytes += int64(state.ExtentListBytes)
 	case QueryLog:
 		q.listBatches()
 	case QueryVersionAtTime:

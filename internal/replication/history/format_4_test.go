@@ -1,6 +1,9 @@
 package history
 
 import (
+	"fmt"
+	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +35,43 @@ func TestRangeWriteTakesOnlyAMarkedMD5(t *testing.T) {
 	change.Content.ETag = ETag{MD5: makeETag("ABB").MD5, PartCount: WholeFilePartCount}
 	r.commitChanges(change)
 	require.Equal(t, makeETag("ABB"), r.getFile("file").ETag)
+}
+
+func TestDeletedAllocationKeepsOnlySmallRecords(t *testing.T) {
+	r := newTestReplica(t)
+	large := r.newOperation()
+	for index := range 100 {
+		large.Changes = append(large.Changes, makePut(fmt.Sprint(strings.Repeat("p", 1000), index), ""))
+	}
+	require.Equal(t, StatusOK, r.commitOperation(large).Status)
+	small := r.newOperation(makePut("small", ""))
+	require.Equal(t, StatusOK, r.commitOperation(small).Status)
+	r.commitChanges(Change{Kind: ChangeDeleteAllocation})
+	r.store.Write(CollectDeleted(r.store, testAllocation, &r.state, math.MaxInt))
+
+	_, isFound := LoadRecord(r.store, testAllocation, 1)
+	require.False(t, isFound)
+	require.Equal(t, StatusStale, r.commitOperation(large).Status)
+	require.True(t, r.commitOperation(small).Duplicate)
+}
+
+func TestExtentListsOfEarlierVersionsCountTowardsTheTotalQuota(t *testing.T) {
+	const quota = 100_000
+	r := newTestReplica(t)
+	r.commitChanges(Change{Kind: ChangeSettings, Settings: SettingsUpdate{TotalQuotaBytes: new(int64(quota))}})
+	change := Change{Kind: ChangeWriteRanges, Path: "image", Source: "image", Content: makeInlineContent("A")}
+	for range 100 {
+		change.Pieces = append(change.Pieces, Piece{Kind: PieceContent, Length: 1}, Piece{Kind: PieceHole, Length: 1})
+	}
+	saveCount := 0
+	for ; r.commitOperation(r.newOperation(change)).Status == StatusOK; saveCount++ {
+		require.Less(t, saveCount, 100)
+	}
+	require.Greater(t, saveCount, 1)
+	require.Greater(t, r.runQuery(Query{Kind: QueryState}).State.Usage.StoredBytes, int64(quota/2))
+
+	r.commitChanges(Change{Kind: ChangeRename, Source: "image", Path: "renamed"})
+	r.commitChanges(makeDelete("renamed"))
+	r.pruneAllRecords()
+	require.Zero(t, r.runQuery(Query{Kind: QueryState}).State.Usage.StoredBytes)
 }

@@ -37,7 +37,7 @@ const (
 
 	// DuplicateWindow is the number of batches by which Operation.KnownVersion may lag.
 	DuplicateWindow = 4096
-	// RetainedRecords is the number of latest batch records that are never pruned.
+	// RetainedRecords is the number of latest batch records that no prune removes.
 	RetainedRecords = 32
 	// DefaultRetention applies until a ChangeSettings sets another. Stored settings are relative to it, so it never changes.
 	DefaultRetention = 24 * time.Hour

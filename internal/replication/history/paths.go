@@ -68,6 +68,7 @@ func (a *applier) supersedeFile(path string, file *File) (pruneWork int) {
 	a.setValue(key, value)
 	a.state.LastSupersedeVersion = a.version
 	a.countRetainedBytes(file.Size)
+	a.state.ExtentListBytes += a.measureExtentList(file)
 	return len(key) + len(value) + 2*keyWork*(1+len(file.Extents))
 }
 

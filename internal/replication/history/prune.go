@@ -132,6 +132,8 @@ func (a *applier) releaseOldFile(path string, version uint64) {
 	}
 	a.releaseExtents(file.Extents)
 	a.countRetainedBytes(-file.Size)
+	// The count omits the files that an earlier format has superseded.
+	a.state.ExtentListBytes -= min(a.measureExtentList(file), a.state.ExtentListBytes)
 	a.setValue(a.keys.makeOldFileKey(path, version), nil)
 	a.keepTombstone(path, version)
 }
@@ -148,10 +150,25 @@ func (a *applier) applyDeleteAllocation(change *Change) Status {
 	}
 	*state = State{
 		Format: state.Format, Head: state.Head, Digest: state.Digest, Time: state.Time, Deleted: true,
-		Horizon: a.version, HorizonTime: state.Time, PrunedVersion: getPrunableVersion(a.version), Spread: SpreadState{Owner: state.Spread.Owner},
+		Horizon: a.version, HorizonTime: state.Time, PrunedVersion: a.findFinalPrunedVersion(), Spread: SpreadState{Owner: state.Spread.Owner},
 		Settings: Settings{Placement: state.Settings.Placement},
 	}
 	return StatusOK
+}
+
+// maxFinalRecordBytes bounds the records before the final batch, which a deleted allocation keeps for good.
+const maxFinalRecordBytes = 64 << 10
+
+// findFinalPrunedVersion keeps the last records, which answer the repetitions of their operations. One of a dropped record is stale.
+func (a *applier) findFinalPrunedVersion() uint64 {
+	lowestVersion, byteCount := getPrunableVersion(a.version), 0
+	for version := a.version - 1; a.hasFormat(4) && version > lowestVersion; version-- {
+		record := mustLoadRecord(a.effects.Writes, a.keys.allocation, version)
+		if byteCount += len(record.Encoded) + len(record.firstChunk); byteCount > maxFinalRecordBytes {
+			return version
+		}
+	}
+	return lowestVersion
 }
 
 // CollectDeleted returns the deletions of up to limit replicated keys that a deleted allocation no longer needs.

@@ -110,6 +110,8 @@ type State struct {
 	Snapshots                SnapshotState
 	// IsRecounted is set by the second correction of Usage.
 	IsRecounted bool
+	// ExtentListBytes is the space of the long extent lists of earlier versions, as bytes of content. An answer adds it to Usage.
+	ExtentListBytes uint64
 }
 
 // Code implements codec.Value.
@@ -129,6 +131,7 @@ func (s *State) Code(c *codec.Codec) {
 	if c.HasVersion(4) {
 		fields.CodeUint(21, &s.IdleRecordCount)
 		fields.CodeFlag(22, &s.IsRecounted)
+		fields.CodeUint(23, &s.ExtentListBytes)
 	}
 	fields.End()
 	codec.Int(c, &s.Time)
@@ -166,7 +169,7 @@ func IsOutsideWindow(knownVersion, version uint64) bool {
 	return knownVersion < version && version-knownVersion > DuplicateWindow
 }
 
-// MayBeStale reports whether some State at version makes an operation with knownVersion stale.
+// MayBeStale reports whether some State at version that is not deleted makes an operation with knownVersion stale.
 func MayBeStale(knownVersion, version uint64) bool {
 	return knownVersion < getPrunableVersion(version)
 }

@@ -32,7 +32,20 @@ func (u Usage) GetTotalBytes() int64 { return u.StoredBytes + u.RemoteBytes }
 // exceedsTotalQuota is false for an operation that adds no content, such as a deletion, a copy or the correction of the counts.
 func (a *applier) exceedsTotalQuota(initial Usage) bool {
 	quota := a.state.Settings.TotalQuotaBytes
-	return quota != 0 && initial.IsCounted && a.state.Usage.GetTotalBytes() > max(quota, initial.GetTotalBytes())
+	totalBytes := a.state.Usage.GetTotalBytes()
+	return quota != 0 && initial.IsCounted && totalBytes > initial.GetTotalBytes() && totalBytes+int64(a.state.ExtentListBytes) > quota
+}
+
+// maxUncountedExtents is the length up to which the extent list of an earlier version counts as ordinary metadata.
+const maxUncountedExtents = 64
+
+// measureExtentList returns the share of an earlier version in State.ExtentListBytes.
+// Each member stores its whole list, but only one of cluster.DataCount parts of content.
+func (a *applier) measureExtentList(file *File) uint64 {
+	if !a.hasFormat(4) || len(file.Extents) <= maxUncountedExtents {
+		return 0
+	}
+	return cluster.DataCount * uint64(len(encodeFile(file)))
 }
 
 // countBlob adds blob to the usage with sign, which is 1 or -1.

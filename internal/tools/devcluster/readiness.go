@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,9 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
@@ -75,6 +78,9 @@ func (m *Manifest) FindRemovedProcesses() []Process {
 	return slices.DeleteFunc(slices.Clone(m.Processes), func(process Process) bool { return !process.isRemoved() })
 }
 
+// raiseTimeout bounds the wait for the newest cluster version, which a process of another release can hold back.
+const raiseTimeout = 2 * time.Second
+
 // waitUntilWritable returns once the controllers see every node and gateway, and every group has its write quorum.
 func waitUntilWritable(ctx context.Context, manifest *Manifest) error {
 	config, err := client.LoadConfig(manifest.Config)
@@ -83,6 +89,7 @@ func waitUntilWritable(ctx context.Context, manifest *Manifest) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	var writableAt time.Time
 	return pollUntilReady(ctx, manifest.Processes, statusInterval, func() error {
 		connection, err := client.Open(ctx, config)
 		if err != nil {
@@ -105,6 +112,10 @@ func waitUntilWritable(ctx context.Context, manifest *Manifest) error {
 		if status.NodesUp < settings.NodeCount || status.GatewaysUp < settings.GatewayCount || status.UnavailableAllocations > 0 {
 			return fmt.Errorf("%d of %d nodes and %d of %d gateways are up: %s",
 				status.NodesUp, settings.NodeCount, status.GatewaysUp, settings.GatewayCount, strings.Join(status.Causes, "; "))
+		}
+		writableAt = cmp.Or(writableAt, time.Now())
+		if status.ClusterVersion < wire.MaxVersion && status.NodesUp >= cluster.MemberCount && time.Since(writableAt) < raiseTimeout {
+			return fmt.Errorf("the cluster version is still %d", status.ClusterVersion)
 		}
 		return nil
 	})
