@@ -11,19 +11,24 @@ Status: current
 A file with 6 or 7 holders was unprotected, and so was one that was renamed between the check and the prune.
 
 **Fix.** From [format 4](../format-4.md), the prune itself keeps those versions. When it passes the rename, it also keeps the source's last file, which has the same extents as the target.
-The collector judges the path by that *moved file*, and releases it once only moved files refer to its blobs, which means that the file was deleted or replaced. Before the horizon passes the rename, it follows the batch records to the target.
+The collector judges the path by that *moved file*, and follows no rename. If stripes of it lack holders, it reads all references once in the pass, and releases the path unless another stored file uses one of those stripes.
+
+**A wrong step.** The first form of this fix followed the batch records until the horizon passed the rename, and then compared reference counts, with a replicated count of the moved files' own.
+An independent test, by a model, found that a `chmod` between two renames ended the trail (`prune_chmod_between_renames_releases_readable_version`), and that a file which was truncated to its intact stripes kept its versions for good (`prune_repaired_moved_file_is_kept_for_good`).
+So did one with a `chmod` before its rename, whose two kept files counted for each other. A count knows neither who refers to a blob, nor to which part.
+It also kept only directly overwritten versions, which missed an editor that saves by a rename to a backup.
 
 | Other option | Why not |
 |---|---|
-| Record the target, and update it at each later rename | It needs a reverse index, and a rule for renames that exchange paths. The reference counts already follow the content. |
+| Record the target, and update it at each later rename | It needs a reverse index, and a rule for renames that exchange paths. |
 | The collector names the paths to keep | A rename between its check and the prune escapes, and earlier clients cannot decode a new field in the log. |
 | Keep every expired file, and let the collector release those of deleted paths | Each deletion would first take space on full members. |
-| Compare a blob's references with 1 | Two former paths of one file would keep each other for good. So a key counts the references of moved files. |
 | Refuse the rename of a lost file | It costs each rename a confirmation, and the loss can follow the rename. |
 
 **What remains.** Until the cluster version is 4, a rename that expires counts as a deletion, as in the format 3 release. A version that only a deleted snapshot has kept is released if the rename has already expired.
+A file that one Go batch both writes and renames is never stored at its source, so it protects nothing there.
 
-**Tests.** Those of `internal/node/gc/moved_files_test.go`, and the mutants `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file` and `moved-files-keep-each-other`.
+**Tests.** Those of `internal/node/gc/moved_files_test.go`, and the mutants `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
 
-**Cost.** In a spread allocation, or with fewer than 8 complete members, a prune makes one range scan for each file of a path that no longer exists. With three members down, the overwritten versions of a renamed file stay, like those of any other.
-A copy or a snapshot of a lost file keeps them too.
+**Cost.** In a spread allocation, or with fewer than 8 complete members, a prune makes one range scan for each file of a path that no longer exists. With three members down, the overwritten versions of a renamed file stay, like those of any other, and so do the files that passed through the same temporary name before it.
+A copy or a snapshot of a lost file keeps them too, and so does its deletion until that expires. A pass that reads all references delays the next by 0.1 ms for each file.

@@ -5,8 +5,8 @@ package mutants
 const renamedLostFileTest = "internal/node/gc.TestRenameOfALostFileReleasesNoEarlierVersion"
 
 var _ = registerMutants([]mutant{
-	{"rename-counts-as-deletion", renamedLostFileTest, []edit{
-		{"replication/history/kept_files.go", "finder.findSuccessor(path)", "decodeFile(finder.reader.Get(keys.makeFileKey(path)))"},
+	{"rename-counts-as-deletion", "internal/node/gc.TestLostFileIsFollowedThroughAChangeOfAttributes", []edit{
+		{"replication/history/successors.go", " && f.applyRenames(path, version) == path", ""},
 	}},
 	{"prune-releases-versions-of-renamed-file", renamedLostFileTest, []edit{
 		{"replication/history/prune.go", "!a.keepAtAbsentPath(path, version)", "true"},
@@ -15,7 +15,13 @@ var _ = registerMutants([]mutant{
 		{"replication/history/moved_files.go", "return a.keepMovedFile(path, version)", "return false"},
 	}},
 	{"moved-files-keep-each-other", "internal/node/gc.TestDeletionReleasesEachFormerPathOfALostFile", []edit{
-		{"replication/history/moved_files.go", "record.referenceCount <= ignoredCount", "record.referenceCount <= min(ignoredCount, 1)"},
+		{"node/gc/moved_files.go", "moved[user].IsMoved", "user == run.path"},
+	}},
+	{"needed-path-keeps-no-other", "internal/node/gc.TestRenamedLostFileIsFollowedThroughALostReplacement", []edit{
+		{"node/gc/moved_files.go", "append(pending, dependents[path]...)", "pending[:]"},
+	}},
+	{"intact-stripe-keeps-moved-file", "internal/node/gc.TestTruncationOfARenamedLostFileReleasesItsEarlierVersions", []edit{
+		{"node/gc/moved_files.go", "end <= run.first || run.end <= first", "end < first"},
 	}},
 	{"request-expires-with-first-attempt", "internal/replication/history.TestResultOfARepetitionOutlastsItsCanceledAttempt", []edit{
 		{"replication/history/summaries.go", "return record.version > version", "return false"},

@@ -11,6 +11,12 @@ import (
 // holderCounts has the fewest members that hold any one stripe of a file. possible includes those that did not answer.
 type holderCounts struct{ confirmed, possible int }
 
+// stripeRun is the stripes [first, end) of a blob.
+type stripeRun struct {
+	blob       cluster.UniqueID
+	first, end uint32
+}
+
 // holderCheck counts the members that hold the stripes of some files of owner.
 type holderCheck struct {
 	env   *wire.Environment
@@ -20,6 +26,8 @@ type holderCheck struct {
 	lastPages  map[cluster.AllocationID]*holderPage
 	rangeCount int
 	counts     []holderCounts
+	// unconfirmed has, for an index of counts, the stripes that fewer than SuccessorQuorum members confirm.
+	unconfirmed map[int][]stripeRun
 }
 
 // holderPage is one request, with the index in holderCheck.counts for each of its ranges.
@@ -30,7 +38,9 @@ type holderPage struct {
 }
 
 func (c *Collector) newHolderCheck(owner cluster.AllocationID) *holderCheck {
-	return &holderCheck{env: c.ForeignEnvironment, owner: owner, lastPages: map[cluster.AllocationID]*holderPage{}}
+	return &holderCheck{
+		env: c.ForeignEnvironment, owner: owner, lastPages: map[cluster.AllocationID]*holderPage{}, unconfirmed: map[int][]stripeRun{},
+	}
 }
 
 // addFile appends an element to counts. A file that is nil or empty counts as held by all members.
@@ -102,11 +112,23 @@ func (h *holderCheck) addReplies(page *holderPage, replies []*wire.CheckStripesR
 	item := 0
 	for index, stripes := range page.request.Ranges {
 		fewest := &h.counts[page.fileIndexes[index]]
-		for range stripes.Count {
+		for stripe := stripes.First; stripe < stripes.First+stripes.Count; stripe++ {
 			counts := countItemHolders(replies, item)
+			if counts.confirmed < SuccessorQuorum {
+				h.addUnconfirmed(page.fileIndexes[index], stripes.Blob.ID, stripe)
+			}
 			*fewest = holderCounts{min(fewest.confirmed, counts.confirmed), min(fewest.possible, counts.possible)}
 			item++
 		}
+	}
+}
+
+func (h *holderCheck) addUnconfirmed(fileIndex int, blob cluster.UniqueID, stripe uint32) {
+	runs := h.unconfirmed[fileIndex]
+	if last := len(runs) - 1; last >= 0 && runs[last].blob == blob && runs[last].end == stripe {
+		runs[last].end++
+	} else {
+		h.unconfirmed[fileIndex] = append(runs, stripeRun{blob, stripe, stripe + 1})
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	keptPageLength = 128
 	// delayPerKeptFile lengthens the pause between two passes, so that their cost is bounded for any number of files.
 	delayPerKeptFile = 10 * time.Millisecond
+	// delayPerReadFile does the same for each current file, after a pass that has read them all.
+	delayPerReadFile = 100 * time.Microsecond
 )
 
 // releasePass visits each path with kept files once, and releases those whose successor is deleted or has SuccessorQuorum holders.
@@ -29,6 +31,10 @@ type releasePass struct {
 	isScanned bool
 	// released has the paths of the last release. Its work limit may have left some of their files.
 	released []string
+	// moved has the renamed paths that lack holders, until listUnneededPage has judged them. unneeded has those that remain to be released.
+	moved           map[string]movedPath
+	unneeded        []string
+	hasReadAllFiles bool
 	// cause describes the first path that stays kept.
 	cause error
 	// lostDigest covers the current files that cannot be rebuilt. lostPaths has up to keptPageLength of their paths.
@@ -39,7 +45,7 @@ type releasePass struct {
 // chooseReleaseStep is choosePruneStep for the next page of kept files.
 func (c *Collector) chooseReleaseStep(allocation cluster.AllocationID, group *cluster.Group, t *tracker, done func(error)) func() {
 	if t.pass == nil {
-		t.pass = &releasePass{horizon: t.state.Horizon}
+		t.pass = &releasePass{horizon: t.state.Horizon, moved: map[string]movedPath{}}
 	}
 	pass, head := t.pass, t.state.Head.Version
 	finishStep := func(released []string, isLast bool) {
@@ -78,19 +84,28 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 		done(nil, true)
 		return
 	}
+	if pass.isScanned && len(pass.released) == 0 {
+		unneeded := pass.listUnneededPage(snapshot, allocation)
+		snapshot.Close()
+		done(unneeded, len(unneeded) == 0)
+		return
+	}
 	page := pass.loadNextPage(snapshot, check)
 	snapshot.Close()
 	check.countHolders(func() {
 		var released []string
 		for index, kept := range page {
-			if counts := check.counts[index]; counts.confirmed >= SuccessorQuorum {
+			switch counts := check.counts[index]; {
+			case counts.confirmed >= SuccessorQuorum:
 				released = append(released, kept.Path)
-			} else {
+			case kept.IsMoved:
+				pass.moved[kept.Path] = movedPath{kept, counts, check.unconfirmed[index]}
+			default:
 				pass.recordBlocked(kept, counts)
 			}
 		}
 		pass.released = released
-		done(released, pass.isScanned && len(released) == 0)
+		done(released, pass.isScanned && len(released)+len(pass.moved) == 0)
 	})
 }
 
@@ -118,8 +133,12 @@ func (p *releasePass) loadNextPage(reader kv.Reader, check *holderCheck) (page [
 
 func (p *releasePass) recordBlocked(kept history.KeptPath, counts holderCounts) {
 	if p.cause == nil {
-		p.cause = fmt.Errorf("%d members confirm the current file %q, whose earlier content in version %d is kept until %d do",
-			counts.confirmed, kept.Path, kept.LastVersion, SuccessorQuorum)
+		subject := "current file"
+		if kept.IsMoved {
+			subject = "file that was renamed from"
+		}
+		p.cause = fmt.Errorf("%d members confirm the %s %q, whose earlier content in version %d is kept until %d do",
+			counts.confirmed, subject, kept.Path, kept.LastVersion, SuccessorQuorum)
 	}
 	if counts.possible < cluster.DataCount {
 		p.lostDigest += xxh3.HashStringSeed(kept.Path, kept.Current.Version)
@@ -140,6 +159,9 @@ func (c *Collector) finishPass(allocation cluster.AllocationID, t *tracker, pass
 	t.pass, t.keptCause = nil, pass.cause
 	if pass.cause != nil {
 		t.nextPassUptime = now + t.getRetryDelay() + time.Duration(t.state.KeptFileCount)*delayPerKeptFile
+		if pass.hasReadAllFiles {
+			t.nextPassUptime += time.Duration(t.state.FileCount) * delayPerReadFile
+		}
 	}
 	if len(pass.lostPaths) == 0 {
 		// A file that has regained its fragments gets a new timeout if it is lost again.

@@ -6,7 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // renameLostFile moves a lost file from shots/scene to final/take after delay. It returns the version of its earlier content.
@@ -114,6 +119,79 @@ func TestDeletionReleasesEachFormerPathOfALostFile(t *testing.T) {
 	f.requireFragmentCount(5*time.Minute, 3)
 	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "fourth"})
 	f.requireFragmentCount(2*time.Minute, 0)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
+func (f *fixture) setAttribute(path string) {
+	f.applyChange(history.Change{Kind: history.ChangeSetAttributes, Path: path, Attributes: []history.Attribute{{Key: "mode", Value: "1"}}})
+}
+
+func TestLostFileIsFollowedThroughAChangeOfAttributes(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.client.Put("first", "old")
+	version := f.getState().Head.Version
+	f.client.Put("first", "new")
+	f.loseFile("first")
+	f.setAttribute("first")
+	f.Clock.Advance(2 * time.Hour)
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "first", Path: "second"})
+	f.setAttribute("second")
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "second", Path: "third"})
+	f.client.Put("second", "unrelated")
+	for _, delay := range []time.Duration{5 * time.Minute, 2 * time.Hour} {
+		f.requireFragmentCount(delay, 3)
+		f.requireEarlierContent("first", version, "old")
+	}
+	// Two kept files of the first path have the lost content.
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "third"})
+	f.requireFragmentCount(2*time.Hour, 1)
+}
+
+// An editor saves by renaming the file to a backup, writing a new one, and deleting the backup.
+func TestRenameOfALostFileKeepsTheVersionThatAnEditorMovedAside(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("shots/scene", "old")
+	version := f.getState().Head.Version
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "shots/scene", Path: "shots/scene~"})
+	f.client.Put("shots/scene", "new")
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "shots/scene~"})
+	f.loseFile("shots/scene")
+	f.applyChange(history.Change{Kind: history.ChangeRenamePrefix, Source: "shots/", Path: "final/"})
+	f.requireFragmentCount(5*time.Minute, 2)
+	f.requireEarlierContent("shots/scene", version, "old")
+}
+
+func TestRenamedLostFileIsFollowedThroughALostReplacement(t *testing.T) {
+	f := newFixture(t, time.Second)
+	version := f.renameLostFile(0)
+	f.client.Put("final/take", "replacement")
+	f.loseFile("final/take")
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "final/take", Path: "last"})
+	f.requireFragmentCount(5*time.Minute, 3)
+	f.requireEarlierContent("shots/scene", version, "old")
+}
+
+func TestTruncationOfARenamedLostFileReleasesItsEarlierVersions(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("first", "old")
+	blob := f.client.PutStaged("first", make([]byte, erasure.StripeSize+1), cluster.AllSlots)
+	f.Clock.Advance(10 * time.Millisecond)
+	for id := cluster.NodeID(6); id <= cluster.MemberCount; id++ {
+		f.Nodes[id].Node.WithReplica(f.client.Allocation, func(locked *replica.Replica) {
+			address := wire.FragmentAddress{Blob: blob.ID, Stripe: 1, Slot: locked.GetHeader().Slot}
+			f.Nodes[id].Store.Write([]kv.Mutation{{Key: replica.MakeFragmentKey(f.client.Allocation, address)}})
+			locked.RequestReplacement(blob, 1)
+		})
+	}
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "first", Path: "second"})
+	f.Clock.Advance(5 * time.Minute)
+	require.EqualValues(t, 2, f.getState().KeptFileCount)
+
+	pieces := []history.Piece{{Kind: history.PieceSource, Length: erasure.StripeSize}}
+	truncation := f.client.MakeChange(history.Change{Kind: history.ChangeWriteRanges, Source: "second", Path: "second", Pieces: pieces})
+	truncation.ConfirmedEpoch = f.Group.Epoch
+	f.client.RequireApplied(truncation)
+	f.Clock.Advance(5 * time.Minute)
 	require.Zero(t, f.getState().KeptFileCount)
 }
 

@@ -75,9 +75,6 @@ func (a *applier) releaseKeptFiles(paths []string, lastVersion uint64, workLimit
 			paths = paths[1:]
 			continue
 		}
-		if a.hasFormat(4) && bytes.Equal(a.effects.Writes.Get(key), movedValue) {
-			a.countMovedReferences(paths[0], parseSupersedingVersion(key), -1)
-		}
 		a.releaseOldFile(paths[0], parseSupersedingVersion(key))
 		a.setValue(key, nil)
 		a.state.KeptFileCount--
@@ -112,8 +109,9 @@ type KeptPath struct {
 	Path string
 	// LastVersion is the highest version at which one of them can be read.
 	LastVersion uint64
-	// Current is the path's successor, which a rename may have moved. It is nil after a deletion.
+	// Current is the path's successor: its current file or, with IsMoved, its last one, which was renamed. It is nil after a deletion.
 	Current *File
+	IsMoved bool
 }
 
 // ScanKeptPaths iterates in order over the paths from start that have kept files.
@@ -127,7 +125,7 @@ func ScanKeptPaths(reader kv.Reader, allocation cluster.AllocationID, start stri
 				if kept.Path != "" && !yield(kept) {
 					return
 				}
-				kept = KeptPath{Path: path, Current: finder.findSuccessor(path)}
+				kept = finder.findSuccessor(path)
 			}
 			kept.LastVersion = parseSupersedingVersion(key) - 1
 		}

@@ -12,6 +12,7 @@ func FindKeptPath(reader kv.Reader, allocation cluster.AllocationID, path string
 	if key == nil || parseSupersedingVersion(key) > lastVersion {
 		return KeptPath{}, false
 	}
-	successor := newSuccessorFinder(reader, allocation).findSuccessor(path)
-	return KeptPath{Path: path, LastVersion: parseSupersedingVersion(key) - 1, Current: successor}, true
+	kept := newSuccessorFinder(reader, allocation).findSuccessor(path)
+	kept.LastVersion = parseSupersedingVersion(key) - 1
+	return kept, true
 }

@@ -14,7 +14,6 @@ import (
 //	SpaceOld      tagOldFile, escaped path, version         the File that this version superseded
 //	SpaceOld      tagChunk, version, index                  pathChunk
 //	SpaceOld      tagKept, escaped path, version            one byte: that superseded file is kept
-//	SpaceOld      tagMovedCount, blob ID                    the number of references that moved files have to the blob
 //	SpaceOld      tagTimeSteps                              timeSteps
 //	SpaceOld      tagLineage, version                       the ballot of the pruned batches up to this version
 //	SpaceOld      tagTombstone, hash of the path            tombstone
@@ -45,7 +44,6 @@ const (
 	tagTombstone = 'd'
 	tagUpload    = 'u'
 
-	tagMovedCount = 'm'
 	tagSnapshot   = 'N'
 	tagPin        = 'P'
 	tagPinnedFile = 'F'

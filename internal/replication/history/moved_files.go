@@ -1,15 +1,12 @@
 package history
 
 import (
-	"encoding/binary"
-
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
 // A rename is no deletion, so from format 4 a prune keeps the earlier versions of its source too. With them it keeps the *moved file*:
-// the source's last file, which has the extents of the file at the target. It is their successor for as long as anything but
-// a moved file refers to those extents. So no later rename needs to be followed.
+// the source's last file, which has the extents of the file at the target. The collector judges them by that content.
 
 // movedValue replaces presenceValue in the index key of a moved file.
 var movedValue = []byte{1}
@@ -17,24 +14,12 @@ var movedValue = []byte{1}
 // maxScannedOldFiles bounds the search for a path's last file. With more, the collector decides.
 const maxScannedOldFiles = 16
 
-// makeMovedCountKey returns the key of the number of references that moved files have to blob.
-func (k keyBuilder) makeMovedCountKey(blob cluster.UniqueID) []byte {
-	return blob.AppendKey(k.makeNumberKey(tagMovedCount))
-}
-
-func decodeMovedCount(value []byte) uint64 {
-	count, _ := binary.Uvarint(value)
-	return count
-}
-
 // keepAtAbsentPath keeps the file that version superseded at path, which has no current file, if a renamed file may need it.
 func (a *applier) keepAtAbsentPath(path string, version uint64) (isKept bool) {
-	var next, last []byte
+	var last []byte
 	laterCount := 0
 	for _, value := range kv.ScanRange(a.effects.Writes, a.keys.makeOldFileKey(path, version+1), a.keys.makeOldFileKey(path, latestVersion)) {
-		if last = append(last[:0], value...); laterCount == 0 {
-			next = append(next, value...)
-		}
+		last = append(last[:0], value...)
 		if laterCount++; laterCount > maxScannedOldFiles {
 			break
 		}
@@ -43,9 +28,8 @@ func (a *applier) keepAtAbsentPath(path string, version uint64) (isKept bool) {
 	if laterCount == 0 {
 		return a.keepMovedFile(path, version)
 	}
-	// A file that was itself deleted or renamed has no successor at this path. Neither has one whose path's last file is shared by nothing.
-	isKept = decodeFileHeader(next).Version == version &&
-		(laterCount > maxScannedOldFiles || isReferencedElsewhere(a.effects.Writes, a.keys, decodeFile(last), false))
+	// The last file was not renamed if nothing shares its content.
+	isKept = laterCount > maxScannedOldFiles || a.isShared(decodeFile(last))
 	if isKept {
 		a.keepFile(path, version)
 	}
@@ -66,31 +50,11 @@ func (a *applier) keepMovedFile(path string, version uint64) (isKept bool) {
 	}
 	a.setValue(a.keys.makeKeptKey(path, version), movedValue)
 	a.state.KeptFileCount++
-	a.countMovedReferences(path, version, 1)
 	return true
 }
 
-// countMovedReferences adds difference for each extent of the moved file that version superseded at path.
-func (a *applier) countMovedReferences(path string, version uint64, difference int64) {
-	for _, extent := range a.mustGetOldFile(path, version).Extents {
-		if extent.IsHole() {
-			continue
-		}
-		key := a.keys.makeMovedCountKey(extent.Blob.ID)
-		switch count := int64(decodeMovedCount(a.getValue(key))) + difference; {
-		case count < 0:
-			a.failForAbsentKey("a count of the file that version %d renamed", version)
-		case count == 0:
-			a.setValue(key, nil)
-		default:
-			a.setValue(key, binary.AppendUvarint(nil, uint64(count)))
-		}
-	}
-}
-
-// isReferencedElsewhere reports whether file has content, and each of its blobs has a reference that is neither its own
-// nor that of a moved file. isMoved says that file is one of those.
-func isReferencedElsewhere(reader kv.Reader, keys keyBuilder, file *File, isMoved bool) bool {
+// isShared reports whether file has content, and each of its blobs has a reference that is not its own.
+func (a *applier) isShared(file *File) bool {
 	ownCounts := map[cluster.UniqueID]uint64{}
 	for _, extent := range file.Extents {
 		if !extent.IsHole() {
@@ -98,14 +62,7 @@ func isReferencedElsewhere(reader kv.Reader, keys keyBuilder, file *File, isMove
 		}
 	}
 	for blob, ownCount := range ownCounts {
-		record, ignoredCount := implicitBlobRecord, decodeMovedCount(reader.Get(keys.makeMovedCountKey(blob)))
-		if value := reader.Get(keys.makeBlobKey(blob)); value != nil {
-			decodeStored(value, &record)
-		}
-		if !isMoved {
-			ignoredCount += ownCount
-		}
-		if record.referenceCount <= ignoredCount {
+		if loadReferenceCount(a.effects.Writes, a.keys.allocation, blob) <= ownCount {
 			return false
 		}
 	}

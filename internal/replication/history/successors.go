@@ -8,9 +8,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
-// The successor of a path's earlier versions is its current file, or else the one to which renames have moved its last file.
-// A rename is followed until the horizon passes it. From then on, the moved file of moved_files.go replaces its target.
-
 // successorFinder decodes each batch once.
 type successorFinder struct {
 	reader  kv.Reader
@@ -22,44 +19,17 @@ func newSuccessorFinder(reader kv.Reader, allocation cluster.AllocationID) *succ
 	return &successorFinder{reader: reader, keys: keyBuilder{allocation}, renames: map[uint64][]Change{}}
 }
 
-// findSuccessor returns nil if the last file of path is deleted.
-func (f *successorFinder) findSuccessor(path string) *File {
-	for movedVersion := uint64(0); ; {
-		if target, version := f.findNextRename(path, movedVersion); version != 0 {
-			path, movedVersion = target, version
-			continue
-		}
-		if file := decodeFile(f.reader.Get(f.keys.makeFileKey(path))); file != nil {
-			return file
-		}
-		version := f.findLastChange(path)
-		if version <= movedVersion {
-			return nil
-		}
-		if bytes.Equal(f.reader.Get(f.keys.makeKeptKey(path, version)), movedValue) {
-			if file := decodeFile(f.reader.Get(f.keys.makeOldFileKey(path, version))); isReferencedElsewhere(f.reader, f.keys, file, true) {
-				return file
-			}
-			return nil
-		}
-		path, movedVersion = f.applyRenames(path, version), version
+// findSuccessor returns a KeptPath without its LastVersion.
+func (f *successorFinder) findSuccessor(path string) KeptPath {
+	if file := decodeFile(f.reader.Get(f.keys.makeFileKey(path))); file != nil {
+		return KeptPath{Path: path, Current: file}
 	}
-}
-
-// findNextRename follows the file that movedVersion has renamed to path, which another file may have taken since.
-// version is 0 if movedVersion is, or unless the next change of path was a rename.
-func (f *successorFinder) findNextRename(path string, movedVersion uint64) (target string, version uint64) {
-	if movedVersion == 0 {
-		return "", 0
+	// The batch's record shows a rename until the horizon passes it, and the index from then on.
+	version := f.findLastChange(path)
+	if !bytes.Equal(f.reader.Get(f.keys.makeKeptKey(path, version)), movedValue) && f.applyRenames(path, version) == path {
+		return KeptPath{Path: path}
 	}
-	for key := range kv.ScanRange(f.reader, f.keys.makeOldFileKey(path, movedVersion+1), f.keys.makeOldFileKey(path, latestVersion)) {
-		version = parseSupersedingVersion(key)
-		break
-	}
-	if target = f.applyRenames(path, version); target == path {
-		return "", 0
-	}
-	return target, version
+	return KeptPath{Path: path, Current: decodeFile(f.reader.Get(f.keys.makeOldFileKey(path, version))), IsMoved: true}
 }
 
 // findLastChange returns the version that superseded the last stored file of path, or 0.
