@@ -13,7 +13,6 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
@@ -78,7 +77,7 @@ func (m *Manifest) FindRemovedProcesses() []Process {
 	return slices.DeleteFunc(slices.Clone(m.Processes), func(process Process) bool { return !process.isRemoved() })
 }
 
-// raiseTimeout bounds the wait for the newest cluster version, which a process of another release can hold back.
+// raiseTimeout bounds the wait for the newest cluster version, which a recovery can hold back.
 const raiseTimeout = 2 * time.Second
 
 // waitUntilWritable returns once the controllers see every node and gateway, and every group has its write quorum.
@@ -114,7 +113,8 @@ func waitUntilWritable(ctx context.Context, manifest *Manifest) error {
 				status.NodesUp, settings.NodeCount, status.GatewaysUp, settings.GatewayCount, strings.Join(status.Causes, "; "))
 		}
 		writableAt = cmp.Or(writableAt, time.Now())
-		if status.ClusterVersion < wire.MaxVersion && status.NodesUp >= cluster.MemberCount && time.Since(writableAt) < raiseTimeout {
+		mayRise := len(status.Builds) > 0 && status.ClusterVersion < status.Builds[0].MaxVersion
+		if mayRise && status.NodesUp >= cluster.MemberCount && time.Since(writableAt) < raiseTimeout {
 			return fmt.Errorf("the cluster version is still %d", status.ClusterVersion)
 		}
 		return nil
