@@ -70,7 +70,7 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 	err := h.serveRequest(r)
 	if !r.requestID.IsZero() {
 		h.openCalls.endAttempt(r, err != nil)
-		h.answers.recordAnswer(r, err)
+		r.recordAnswer(err)
 	}
 	if err != nil {
 		err = r.refineUnavailability(err)
@@ -106,9 +106,7 @@ func (h *handler) serveRequest(r *request) error {
 	case writeBucket:
 		if r.requestID = r.deriveRequestID(); !r.requestID.IsZero() {
 			h.openCalls.beginAttempt(r)
-			if r.attempt == 1 && r.mayReuseID() {
-				r.replaceReusedID = h.answers.newIDReplacer(r)
-			}
+			h.answers.trackRequest(r)
 		}
 		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), h.refuseDefectiveWriter(r))
 	case administer:

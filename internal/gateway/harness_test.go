@@ -64,6 +64,7 @@ func TestS3(t *testing.T) {
 		{"running-attempt", testRepetitionBeginsWithARunningAttempt}, {"ambiguous-result", testRepetitionOfCppSucceedsOnlyIfItsEffectHolds},
 		{"balanced-frames", testFFmpegFramesAreOrderedAcrossGateways}, {"balanced-conflict", testFFmpegFrameOfAnotherGatewayHidesNoConflict},
 		{"copied-attempt", testProxysCopyOfCppDeletesNoLaterSave}, {"recreated-bucket", testRepetitionInARecreatedBucketReplacesNoSave},
+		{"closing-proxy", testReusedInvocationIDOnClosingConnections},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

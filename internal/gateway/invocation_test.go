@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -80,6 +81,23 @@ func testRepetitionOfCppSucceedsOnlyIfItsEffectHolds(f *fixture) {
 	require.Equal(f, etag, f.asForkedCpp(2).mustPut("file", makeData(2)))
 	_, err := f.asForkedCpp(2).put("file", makeData(2), s3.PutObjectInput{Metadata: map[string]string{"shot": "8"}})
 	f.requireError(err, http.StatusInternalServerError, "InternalError")
+}
+
+// A proxy without a pool closes its connection as soon as it has the answer, possibly before the handler returns.
+func testReusedInvocationIDOnClosingConnections(f *fixture) {
+	job := f.asAttempt(1).withChangedRequests(func(r *http.Request) {
+		r.Header.Set("User-Agent", cppUserAgent)
+		r.Close = true
+	})
+	for index := range 100 {
+		target := fmt.Sprint("report-", index)
+		input := &s3.CopyObjectInput{Bucket: f.bucket, Key: &target, CopySource: aws.String(*f.bucket + "/draft")}
+		for size := range 2 {
+			f.mustPut("draft", makeData(size))
+			_, err := job.s3.CopyObject(f.ctx, input)
+			require.NoError(f, err)
+		}
+	}
 }
 
 // asRecordedCpp is asForkedCpp(1), and stores each request in last.

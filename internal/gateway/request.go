@@ -50,6 +50,8 @@ type request struct {
 	requestID cluster.UniqueID
 	// callStartTime is that of the earliest known attempt with requestID.
 	callStartTime time.Time
+	// answers is nil unless the answer to the request is still to be recorded there.
+	answers *answeredCalls
 	// replaceReusedID and findPredecessor are those of engine.Caller.
 	replaceReusedID func(id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool)
 	findPredecessor func(id cluster.AllocationID, base uint64) (uint64, error)

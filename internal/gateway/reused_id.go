@@ -48,8 +48,19 @@ type answeredCalls struct {
 	times recentMap[cluster.UniqueID, time.Time]
 }
 
-func (c *answeredCalls) recordAnswer(r *request, err error) {
-	if !r.mayReuseID() || (err != nil && isRetryable(err)) || r.HasPeerClosed() {
+func (c *answeredCalls) trackRequest(r *request) {
+	if !r.mayReuseID() {
+		return
+	}
+	if r.answers = c; r.attempt == 1 {
+		r.replaceReusedID = c.newIDReplacer(r)
+	}
+}
+
+// recordAnswer must precede the sending of the answer, upon which a proxy may close the connection. Only its first call counts.
+func (r *request) recordAnswer(err error) {
+	c := r.answers
+	if r.answers = nil; c == nil || (err != nil && isRetryable(err)) || r.HasPeerClosed() {
 		return
 	}
 	anyID, identicalID := r.getAnswerIDs()

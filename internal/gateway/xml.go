@@ -74,6 +74,7 @@ func appendETagElement(output []byte, etag string) []byte {
 
 // sendDocument completes the response and releases d.
 func (r *request) sendDocument(status int, d *document) {
+	r.recordAnswer(nil)
 	d.closeElement(d.root)
 	// rclone cannot use a substituted key. After the references that S3 sends, which are not XML, it lists again with encoding-type=url.
 	if d.root == "ListBucketResult" && strings.HasPrefix(r.Header.Get("user-agent"), "rclone/") {

@@ -18,6 +18,9 @@ Without evidence nothing is applied. The request succeeds if the key is as it as
 | Leave a mark for each signature at the members | Not built. It doubles the commits of that SDK, and two calls in one second still need the gateways' memory |
 | Refuse each request that finds a result | Not built. It fails the sequential jobs of forked processes, and each repetition after a lost response |
 
+The answer was at first recorded after it was sent. nginx had sometimes closed the connection by then, so it counted as lost, and about 1 in 100 copies by forked jobs got 500
+(`s3_forked_pyarrow_copy_fails_behind_nginx`, found by an independent test). It is now recorded before. `TestS3/closing-proxy` samples that race.
+
 **Tests.** `TestS3/ambiguous-result` and `TestS3/copied-attempt`. The script now ends with an error of pyarrow, and the colleague's save stays.
 
 **Cost.** After a lost response, that SDK reports an error instead of the recorded result if someone has changed the key or the copy's source since. So does a forked process whose first attempt fails,
