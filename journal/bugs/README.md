@@ -193,6 +193,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A recovery reverted names and drains](recovery-reverts-names-and-drains.md)
 - [A deletion that every member refused had an unknown outcome](refused-deletion-unknown.md)
 - [Refused saves, relayed batches and foreign stores used a node's last space](refused-saves-use-space.md)
+- [A refused snapshot caused a data race in etcd](refused-snapshot-races.md)
 - [`nodes remove` still refused four nodes that died during a save, by chance](removal-refused-during-rollbacks.md)
 - [`nodes remove` refused four nodes that died during a save](removal-with-undecided-save.md)
 - [`nodes remove` revoked running nodes without a drain](removal-without-drain.md)

@@ -100,13 +100,13 @@ func (p *PeerPort) serveEtcd(member *Member, w http.ResponseWriter, r *http.Requ
 		own := p.Positions.Load()
 		answer, err := p.fetchPosition(r.Context(), name, rejoinTimeout)
 		if err != nil || answer.Generation != own.Generation || p.hasConflict(r.Context(), own, name, answer) {
-			http.Error(w, "the caller's Raft log may have diverged from this controller's", http.StatusServiceUnavailable)
+			refuseRequest(w, r, "the caller's Raft log may have diverged from this controller's")
 			return
 		}
 		isCompared.Store(true)
 	}
 	if r.URL.Path == rafthttp.RaftSnapshotPrefix && p.isPeerDamaged(r.Context(), name) {
-		http.Error(w, "the caller's database is damaged", http.StatusServiceUnavailable)
+		refuseRequest(w, r, "the caller's database is damaged")
 		return
 	}
 	member.peerHandler.ServeHTTP(w, r)

@@ -109,9 +109,15 @@ func (p *PeerPort) requireMember(serve func(*Member, http.ResponseWriter, *http.
 		if member := p.member.Load(); member != nil {
 			serve(member, w, r)
 		} else {
-			http.Error(w, "etcd has not started", http.StatusServiceUnavailable)
+			refuseRequest(w, r, "etcd has not started")
 		}
 	})
+}
+
+// refuseRequest first reads the body. After an earlier answer, etcd would close a snapshot while its HTTP client still reads it.
+func refuseRequest(w http.ResponseWriter, r *http.Request, reason string) {
+	_, _ = io.Copy(io.Discard, r.Body) // A caller that has gone gets no answer either.
+	http.Error(w, reason, http.StatusServiceUnavailable)
 }
 
 // RejoinAdmission describes the cluster that has admitted a learner.
