@@ -98,7 +98,7 @@ So it scales with the share of the CPU, which the test's controller and ten node
 
 ## Repeated runs under load
 
-All ran on 32 cores that other work shared. No run failed, and none was discarded.
+All ran on 32 cores that other work shared.
 
 `test/faults` ran at 6fd3d816 in two loops at once, at load averages of 194 to 354: whole without `-race`, and with it the selection of `scripts/test.sh`. The records had 2.6 million operations and 2,070 faults.
 
@@ -113,3 +113,8 @@ All ran on 32 cores that other work shared. No run failed, and none was discarde
 | `client`, `cmd` and `internal` with `-race`, without the gateway and the packages that CI omits there | 802838ae | Passed once |
 | The package `test` | 1fcb6626 | Passed once |
 | In a fresh clone, the README's commands that start a cluster and save through a mount; and `faulttest run` with all 30 episodes | 846030f2 | 1,069,126 operations, 135 faults, no violation |
+| `test/mount` and the gateway with `-race` | 846030f2 | Passed once |
+| The controllers' tests with `-race` | 846030f2 | Failed, from [a data race in etcd](bugs/refused-snapshot-races.md), and with one start that exceeded a minute, probably in the stall below |
+| With `-race`, the four tests of `test/faults` that CI runs only without it | 6fd3d816 | Runs 1 and 3 passed, and run 2 failed in that stall. A fourth was stopped early, to lower the load |
+
+Another process exhausted the machine's memory for about two minutes. The injector logged a timer that was 6.9 s late, and a sync of 15 s. Run 2 then had requests without an answer in time, and a failed step of the injector, and no wrong answer or loss.
