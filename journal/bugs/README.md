@@ -311,6 +311,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The controllers relied on a state that lacked an acknowledged change](recorders-and-verifiers.md)
 - [A revocation needed all but three nodes](revocation-needed-all-but-three-nodes.md)
 - [A recovery ended without a new group](recovery-ended-without-a-new-group.md)
+- [A request with a delayed body outlasted the revocation of its key](delayed-body-outlasted-revocation.md)
 - [A follower forgot the downtime of a node in a crash loop](follower-forgot-crash-loop.md)
 - [A lost data group that no file used kept the status degraded](unused-lost-data-group-stayed-degraded.md)
 - [A readable copy of a spread file was named as lost](readable-spread-copy-named-as-lost.md)

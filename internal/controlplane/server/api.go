@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -107,6 +108,10 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint ap
 		var request Request
 		if err := decodeRequest(w, r, from, bodyLimit, &request); err != nil {
 			api.WriteError(w, api.NewError(api.ErrInvalidArgument, "decode request: %v", err))
+			return
+		}
+		if err := c.checkCallerIsStillValid(from, endpoint.Path, endpoint.IsWrite); err != nil {
+			api.WriteError(w, err)
 			return
 		}
 		if isAudited(endpoint, allowed) {
@@ -219,4 +224,13 @@ func (c *controller) checkRevocationsAreKnown(from caller, path string) error {
 		return api.NewError(api.ErrUnavailable, "too few nodes have been heard to know whether access key %s is revoked. "+
 			"Start the nodes; if they are lost, restart every controller with --trusted-key %[1]s", from.Name)
 	}
+}
+
+// checkCallerIsStillValid follows the body of a request, which a client can withhold until after its revocation.
+func (c *controller) checkCallerIsStillValid(from caller, path string, isWrite bool) error {
+	if from.kind != admins && (from.kind != gateways || !isWrite) {
+		return nil
+	}
+	_, err := c.authenticatePeer(from.Peer)
+	return cmp.Or(c.checkRevocationsAreKnown(from, path), err)
 }
