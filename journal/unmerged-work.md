@@ -58,4 +58,3 @@ The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 
 
 These have **not been checked on main** yet. Most have a `TestKnownBug` test or a paragraph in that commit:
 
-- The mount: a `chmod` made an overlapping open stale; disjoint locked ranges conflict; a cached read under a lock gives a false conflict; a direct read misses appends.

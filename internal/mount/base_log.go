@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -23,6 +25,8 @@ import (
 const (
 	// baseDirectoryName includes the version of the records, so that another release ignores them.
 	baseDirectoryName = "bases-2"
+	// markerSuffix and a version follow the log's name in that of a marker: the log lacks bases from that version on.
+	markerSuffix = ".incomplete-"
 	// logRetryInterval is the time between the attempts to rewrite a log after a failure.
 	logRetryInterval = 10 * time.Second
 )
@@ -37,6 +41,9 @@ type baseLog struct {
 	// file is nil after a failure, which was at failedAt.
 	file     *os.File
 	failedAt time.Time
+	// markedVersion is that of the last marker since then, if hasMarker.
+	markedVersion uint64
+	hasMarker     bool
 	// baseCount includes the bases in outdated records.
 	baseCount int
 }
@@ -83,7 +90,43 @@ func (t *baseTable) loadLog(config *Config, id cluster.AllocationID) {
 			t.setBases(record.key, record.bases)
 		}
 	}
+	for _, markerPath := range t.log.listMarkers() {
+		version, _ := strconv.ParseUint(markerPath[len(t.log.path+markerSuffix):], 10, 64) // 0 is the safe value.
+		t.evictRunningProcesses(version)
+	}
 	t.sweepBases()
+}
+
+// evictRunningProcesses follows the loss of bases that any process may have had since version.
+func (t *baseTable) evictRunningProcesses(version uint64) {
+	identify := func(id int) process { return process{id: id, instance: findInstance(id), userID: anyUserID} }
+	t.recordEviction(evictedKey{process: identify(0)}, version)
+	for _, lineage := range readAllLineages() {
+		t.recordEviction(evictedKey{process: identify(lineage[0].ID)}, version)
+		t.recordEviction(evictedKey{process: identify(lineage[0].SessionID), isSession: true}, version)
+	}
+}
+
+// markUnloggedBases follows appendRecord. If the log has failed, an empty file, which needs no space, tells the next mount.
+func (l *baseLog) markUnloggedBases(bases []base) {
+	if l == nil || l.file != nil {
+		return
+	}
+	for _, b := range bases {
+		if version := b.holder.minVersion; !b.isHint && (!l.hasMarker || version < l.markedVersion) {
+			l.markedVersion, l.hasMarker = version, os.WriteFile(l.path+markerSuffix+strconv.FormatUint(version, 10), nil, 0o600) == nil
+		}
+	}
+}
+
+func (l *baseLog) listMarkers() (paths []string) {
+	names, _ := os.ReadDir(filepath.Dir(l.path)) // Without the directory there is none.
+	for _, name := range names {
+		if path := filepath.Join(filepath.Dir(l.path), name.Name()); strings.HasPrefix(path, l.path+markerSuffix) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // closeLog runs when the mount stops. It deletes a log that no process can use.
@@ -170,13 +213,18 @@ func (l *baseLog) rewriteLog(t *baseTable) {
 	if err != nil {
 		_ = os.Remove(file.Name()) // The next rewrite replaces it.
 		l.recordFailure(err)
+		return
+	}
+	l.hasMarker = false
+	for _, markerPath := range l.listMarkers() {
+		_ = os.Remove(markerPath) // One that stays only causes conflicts.
 	}
 }
 
 // recordFailure lets the mount continue, because the table in memory is complete.
 func (l *baseLog) recordFailure(err error) {
 	if l.failedAt.IsZero() {
-		l.logger.Error("the cache directory takes no bases, so a restart of the mount can hide a conflict", "error", err)
+		l.logger.Error("the cache directory takes no bases, so a restart of the mount can cause false conflicts", "error", err)
 	}
 	l.closeFile()
 	l.failedAt = time.Now()

@@ -16,6 +16,8 @@ import (
 const (
 	// maxBaseCount bounds a baseTable to about 120 MiB.
 	maxBaseCount = 1_000_000
+	// anyUserID is no user's ID.
+	anyUserID = math.MaxUint32
 	// minSweptCount is the number of bases and holders below which the table is not swept, and minSweptPathCount that for one path.
 	minSweptCount, minSweptPathCount = 10_000, 16
 )
@@ -108,6 +110,7 @@ func (t *baseTable) updateKey(key pathKey, update func([]base) []base) {
 	if !slices.Equal(bases, previous) {
 		t.setBases(key, bases)
 		t.log.appendRecord(key, bases)
+		t.log.markUnloggedBases(bases)
 	}
 }
 
@@ -193,6 +196,22 @@ func (t *baseTable) filterBases(filter func([]base) []base) {
 	}
 }
 
+func (t *baseTable) recordEviction(key evictedKey, version uint64) {
+	if earlier, isKnown := t.evictedVersions[key]; !isKnown || version < earlier {
+		t.evictedVersions[key] = version
+	}
+}
+
+// findEviction returns the lowest version that was recorded for key, or for its process with anyUserID.
+func (t *baseTable) findEviction(key evictedKey) (minVersion uint64, isEvicted bool) {
+	minVersion, isEvicted = t.evictedVersions[key]
+	key.process.userID = anyUserID
+	if version, isFound := t.evictedVersions[key]; isFound && (!isEvicted || version < minVersion) {
+		return version, true
+	}
+	return minVersion, isEvicted
+}
+
 // evictHolders begins with those that have the most bases, so a backup that reads every file does not evict the few of an editor.
 func (t *baseTable) evictHolders(counts map[*baseHolder]int, excessCount int) {
 	if excessCount <= 0 {
@@ -204,17 +223,12 @@ func (t *baseTable) evictHolders(counts map[*baseHolder]int, excessCount int) {
 			isEvicted[holder], excessCount = true, excessCount-counts[holder]
 		}
 	}
-	recordEviction := func(key evictedKey, version uint64) {
-		if earlier, isKnown := t.evictedVersions[key]; !isKnown || version < earlier {
-			t.evictedVersions[key] = version
-		}
-	}
 	t.filterBases(func(bases []base) []base {
 		return slices.DeleteFunc(bases, func(b base) bool {
 			if isEvicted[b.holder] && !b.isHint {
-				recordEviction(evictedKey{process: b.holder.process}, b.holder.minVersion)
+				t.recordEviction(evictedKey{process: b.holder.process}, b.holder.minVersion)
 				if b.scope != emptyScope {
-					recordEviction(evictedKey{process: b.holder.session, isSession: true}, b.holder.minVersion)
+					t.recordEviction(evictedKey{process: b.holder.session, isSession: true}, b.holder.minVersion)
 				}
 			}
 			return isEvicted[b.holder]

@@ -114,9 +114,9 @@ func (t *baseTable) resolveBase(path string, p process, stored *entry, isRemoval
 	}
 	// An evicted base may have been any version since the lowest one, so only a file that is unchanged since then is safe.
 	own := findBaseOf(bases, saver)
-	minVersion, isEvicted := t.evictedVersions[evictedKey{process: p}]
+	minVersion, isEvicted := t.findEviction(evictedKey{process: p})
 	if isEvicted = isEvicted && (own == nil || own.isHint && !own.isSaver); !isEvicted {
-		minVersion, isEvicted = t.evictedVersions[evictedKey{process: saver.session, isSession: true}]
+		minVersion, isEvicted = t.findEviction(evictedKey{process: saver.session, isSession: true})
 		isEvicted = isEvicted && !slices.ContainsFunc(bases, func(b base) bool {
 			return b.isHint && b.isInheritedBy(saver) || b.isSaver && b.stamp == stored.stamp && b.holder.userID == p.userID
 		})
@@ -149,7 +149,8 @@ func (t *baseTable) findOrigin(path string, p process, stored stamp) (origin *cr
 	renamer := t.getHolder(p)
 	for _, b := range t.getBases(path) {
 		isSameFile := b.stamp == stored || b.isHint && b.stamp.fileID == stored.fileID
-		if b.origin != nil && isSameFile && (b.holder == renamer || origin == nil && b.holder.sharesSession(renamer)) {
+		// For a later command, a file that was renamed once has its final name.
+		if b.origin != nil && isSameFile && (b.holder == renamer || origin == nil && !b.origin.isMoved && b.holder.sharesSession(renamer)) {
 			origin = b.origin
 		}
 	}
@@ -386,7 +387,7 @@ func (t *baseTable) recordRename(sourcePath, targetPath string, p process, repla
 // recordConflict follows a refused change of path by p. Its own base stays, but a later command may repeat the change.
 func (t *baseTable) recordConflict(path string, p process) {
 	refused := t.getHolder(p)
-	_, isEvicted := t.evictedVersions[evictedKey{process: refused.session, isSession: true}]
+	_, isEvicted := t.findEviction(evictedKey{process: refused.session, isSession: true})
 	t.updateBases(path, func(bases []base) []base {
 		for i := range bases {
 			b := &bases[i]

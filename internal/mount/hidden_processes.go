@@ -104,8 +104,8 @@ func (h *fileHandle) recordOwnerClose(owner process) {
 	if e := n.edit; e != nil && h.changedEdit == e && !e.lockOwner.isLockOwner() {
 		e.lockOwner = owner
 	}
-	// The late close of an earlier version must not undo a reload.
-	isLatest := n.isAttached() || n.volume.bases.findOwnerBase(n.getPath(), owner) == stamp{}
+	// The late close of an earlier version must undo neither a reload nor this mount's save by rename.
+	isLatest := n.isAttached() || !n.isUnlinked && n.volume.bases.findOwnerBase(n.getPath(), owner) == stamp{}
 	if h.hasRead && h.base == n.entry.stamp && isLatest {
 		n.volume.bases.recordOwnerRead(n.getPath(), owner, h.base)
 	}

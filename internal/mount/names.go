@@ -52,10 +52,12 @@ func addMarker(m *engine.Mutation, directory *node, attributes map[string]string
 // storeMarker precedes the removal of child, which may be the last file of a directory without a marker.
 func (f *fileSystem) storeMarker(ctx context.Context, directory, child *node) error {
 	var isNeeded bool
-	if f.runLocked(func() { isNeeded = !directory.entry.isStored() && directory.getPath() != "" }); !isNeeded {
-		return nil
+	if f.runLocked(func() { isNeeded = !directory.entry.isStored() && directory.getPath() != "" }); isNeeded {
+		if err := f.confirmUnmarkedDirectories(ctx, directory, currentVersion); err != nil {
+			return err
+		}
 	}
-	if err := f.confirmUnmarkedDirectories(ctx, directory, currentVersion); err != nil {
+	if err := f.refuseUncertainRemoval(directory, child); err != nil || !isNeeded {
 		return err
 	}
 	err := f.commitInDirectories(ctx, []*node{directory}, sharedWeight, func(m *engine.Mutation) {

@@ -47,6 +47,8 @@ type node struct {
 	unmarkedVersion uint64
 	// isRenamedAway means that another machine has renamed the directory since, and that its path has other files.
 	isRenamedAway bool
+	// mayBeRenamedAway means that the history was too long, or pruned, to rule that out.
+	mayBeRenamedAway bool
 	// substituteID, unless 0, is shown instead of the ID of a directory that another one had first.
 	substituteID uint64
 	// creation is nil unless an open on this mount has created the file, and it still has that name.

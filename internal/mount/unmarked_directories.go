@@ -21,9 +21,11 @@ import (
 const (
 	// witnessCount is the number of files among which one that has stayed is sought.
 	witnessCount = 32
-	// maxWitnessChanges bounds the search in the history. Beyond it, the directory counts as renamed.
-	maxWitnessChanges = 32
+	// The search follows up to maxWitnessChanges files to their ends, and then reads up to maxScannedBatches of the log.
+	maxWitnessChanges, maxScannedBatches = 8, 10_000
 )
+
+var errLongHistory = errors.New("the history is too long to search")
 
 // confirmUnmarkedDirectories is confirmDirectory for those directories that identify directory, and were found without a marker.
 // It precedes each use of a stored name in directory. Only the creation of a name, which replaces nothing, does without it.
@@ -65,24 +67,42 @@ func (f *fileSystem) confirmUnmarkedDirectory(ctx context.Context, n *node) erro
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// Without the history, only a file that this mount knows can show that the directory has stayed.
-	if errors.Is(err, engine.ErrVersionPruned) || errors.Is(err, engine.ErrPermission) {
-		isRenamed, err = !slices.ContainsFunc(current.Entries, func(listed history.Entry) bool {
+	if errors.Is(err, engine.ErrVersionPruned) || errors.Is(err, engine.ErrPermission) || errors.Is(err, errLongHistory) {
+		isKnown := func(listed history.Entry) bool {
 			return n.hasDescendant(listed.Path[len(search.path):], listed.File.ID)
-		}), nil
+		}
+		n.mayBeRenamedAway, err = n.mayBeRenamedAway || !slices.ContainsFunc(current.Entries, isKnown), nil
 	}
 	switch {
 	case err != nil || n.unmarkedVersion == 0:
 		return err
 	case isRenamed:
-		n.isRenamedAway, n.entry.hasSuccessor = true, true
-		n.detachFromParent()
-		return errOutdatedNode
+		return n.markRenamedAway()
 	case n.entry.isStored() && n.entry.fileVersion <= current.Version:
 		n.unmarkedVersion = 0
 	default:
 		n.unmarkedVersion = max(n.unmarkedVersion, current.Version)
 	}
 	return nil
+}
+
+// markRenamedAway returns errOutdatedNode, after which a call by path gets another node. The caller holds the mutex.
+func (n *node) markRenamedAway() error {
+	n.isRenamedAway, n.entry.hasSuccessor = true, true
+	n.detachFromParent()
+	return errOutdatedNode
+}
+
+// refuseUncertainRemoval precedes the removal of child. A directory that may be another one serves only the other calls.
+func (f *fileSystem) refuseUncertainRemoval(directory, child *node) (err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, n := range directory.listIdentifyingDirectories() {
+		if n.mayBeRenamedAway && child.creation == nil {
+			err = n.markRenamedAway()
+		}
+	}
+	return err
 }
 
 // hasDescendant reports whether the node at path below n has fileID. The caller holds the mutex.
@@ -143,12 +163,15 @@ func (s *renameSearch) findRename(ctx context.Context, current *history.Answer) 
 		if err != nil || endVersion == 0 {
 			return false, err
 		}
-		if isRenamed, err := s.isRenamedAt(ctx, endVersion); isRenamed || err != nil {
+		if isRenamed, err := s.scanLog(ctx, endVersion, endVersion); isRenamed || err != nil {
 			return isRenamed, err
 		}
 		s.knownVersion = endVersion
 	}
-	return true, nil
+	if current.Version-s.knownVersion > maxScannedBatches {
+		return false, errLongHistory
+	}
+	return s.scanLog(ctx, s.knownVersion+1, current.Version)
 }
 
 // findEnd returns a version at which witness has left its path, or 0 if it is there at lastVersion.
@@ -168,22 +191,28 @@ func (s *renameSearch) findEnd(ctx context.Context, witness *history.Entry, last
 	return endVersion, nil
 }
 
-// isRenamedAt reports whether the batch at version has renamed the directory or an ancestor.
-func (s *renameSearch) isRenamedAt(ctx context.Context, version uint64) (bool, error) {
-	answer, err := s.readAt(ctx, history.Query{Kind: history.QueryLog, Limit: 1}, version)
-	if err != nil {
-		return false, err
+// scanLog reports whether a batch from firstVersion to lastVersion has renamed the directory or an ancestor.
+func (s *renameSearch) scanLog(ctx context.Context, firstVersion, lastVersion uint64) (isRenamed bool, _ error) {
+	isRename := func(change history.Change) bool {
+		return change.Kind == history.ChangeRenamePrefix && strings.HasPrefix(s.path, change.Source)
 	}
-	if len(answer.Log) == 0 || answer.Log[0].Batch.Version != version {
-		return false, engine.ErrVersionPruned
-	}
-	for index, operation := range answer.Log[0].Batch.Operations {
-		isRename := func(change history.Change) bool {
-			return change.Kind == history.ChangeRenamePrefix && strings.HasPrefix(s.path, change.Source)
+	for firstVersion <= lastVersion {
+		answer, err := s.readAt(ctx, history.Query{Kind: history.QueryLog, Limit: uint32(lastVersion - firstVersion + 1)}, firstVersion)
+		if err != nil {
+			return false, err
 		}
-		if answer.Log[0].Results[index].Status == history.StatusOK && slices.ContainsFunc(operation.Changes, isRename) {
-			return true, nil
+		if len(answer.Log) == 0 || answer.Log[0].Batch.Version != firstVersion {
+			return false, engine.ErrVersionPruned
 		}
+		for i := range answer.Log {
+			logged := &answer.Log[i]
+			for index := range logged.Batch.Operations {
+				if logged.Results[index].Status == history.StatusOK && slices.ContainsFunc(logged.Batch.Operations[index].Changes, isRename) {
+					return true, nil
+				}
+			}
+		}
+		firstVersion += uint64(len(answer.Log))
 	}
 	return false, nil
 }

@@ -10,6 +10,8 @@ Found by an independent test of the mount, by a model.
 Alone, that would refuse each save after a reload, also Git's. But a close and a direct write carry a lock owner, which is unique among running processes.
 So a close gives that owner a base for what it has read, and that decides its saves in place, and the rename of a file that it has saved. It also keeps an editor outdated after another program's save.
 
+The first version also gave a base to `perl -pi`, which closes its input after its own rename. Later processes with that owner then conflicted (`mount_hidden_in_place_edit_gets_false_conflict`, `HiddenProcessClosesAfterRename`).
+
 **Left.** A removal names no owner. So an outdated editor that begins its save with one passes if its user has read the file after a reported conflict or under a later lock, or has saved it.
 
 **Test.** `TestPrivilegedSetups`: `HiddenViewerAdvancesNoEditor`, `HiddenProcessSavesAfterReload` and `HiddenProcessesSaveUnderLock` failed before.

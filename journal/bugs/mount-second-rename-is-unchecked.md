@@ -10,4 +10,4 @@ Found by an independent test of the mount, by a model.
 
 **Test.** `TestConflicts/SecondRename`, which failed before.
 
-**Cost.** Moving a file that the same shell has saved by rename onto one that a colleague has saved since is refused once, as it is for a file that was saved in place.
+**Cost.** None. The first version let the whole session inherit the moved record, which refused a later `mv` of the finished file (`mount_earlier_rename_refuses_sequential_move`). It now counts only for the renaming process.

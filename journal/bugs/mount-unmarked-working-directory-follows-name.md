@@ -8,15 +8,18 @@ Found by an independent test of the mount, by a model.
 
 **Fix.** Its files do. Before the mount uses a file that is newer than the version at which it last knew the directory, it lists up to 32 files.
 If one is unchanged since that version, the directory has stayed, because a rename rewrites all. Otherwise the mount takes a file of that version, bisects the history for its end, and reads that batch.
-A rename of the prefix means `ESTALE`. After any other change, the search continues from there. The first removal or rename in such a directory always checks, because the kernel may have cached the name.
+A rename of the prefix means `ESTALE`. After any other change, the search continues from there. After 8 files, it reads the remaining log, up to 10,000 batches.
+If that is longer or pruned, the directory serves reads and saves, and gets `ESTALE` only at the removal or rename of a file that the mount has not created.
+The first version gave `ESTALE` for every call after 32 changes, so 40 puts of a status file ended a working directory (`mount_overwrites_make_unmarked_directory_stale`).
+The first removal or rename in such a directory always checks, because the kernel may have cached the name.
 
 | Rejected option | Why not |
 |---|---|
 | Store a marker at each `chdir` or `opendir` | `ls` would change the allocation, and S3 could no longer remove the directory by deleting its files |
 | Query the last deletion of the marker | It needs a new format, and the CLI's rename stores no marker |
 
-**Left.** The creation of a name does not check, so it may go into the new directory. It replaces nothing there.
+**Left.** The creation of a name does not check, so it may go into the new directory. It replaces nothing there. If the search gives up, reads and saves may reach the new directory too.
 
 **Test.** `TestFiles/RefilledUnmarkedDirectory` failed before. `UnmarkedDirectoryOutlivesItsFiles` and `UnmarkedDirectoryWithoutHistory` guard against false alarms.
 
-**Cost.** One listing for each unmarked directory of a path, at an `opendir` or at the lookup of a newer file, if the allocation has changed. A working directory gets a false `ESTALE` if its files were all replaced more than 32 times over, or beyond the retention, since its last use.
+**Cost.** One listing for each unmarked directory of a path, at an `opendir` or at the lookup of a newer file, if the allocation has changed. `rm` in a working directory can get a false `ESTALE` if the search gives up.

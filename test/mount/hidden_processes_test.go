@@ -64,3 +64,11 @@ func testHiddenProcessesSaveUnderLock(t *testing.T, f *fixture) {
 	f.first.requireScript("cat d/cut.edl")
 	f.requireRefusedSaves("d/cut.edl")
 }
+
+// testHiddenProcessClosesAfterRename repeats perl -pi, whose processes often get the lock owner of an earlier one.
+func testHiddenProcessClosesAfterRename(t *testing.T, f *fixture) {
+	requirePrograms(t, "perl")
+	f.PutFile("counter", []byte("0"))
+	f.startIsolatedMount().requireScript(`for i in $(seq 30); do perl -pi -e '$_++' counter; done`)
+	f.RequireFile("counter", []byte("30"))
+}

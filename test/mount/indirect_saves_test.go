@@ -60,6 +60,11 @@ func testSecondRename(t *testing.T, f *fixture) {
 		require.ErrorIs(t, os.Rename(f.first.getPath(name+".2"), f.first.getPath(name)), expected)
 	}
 	f.RequireFile("changed", []byte("theirs"))
+
+	// For a later command, the first rename has finished the save.
+	f.first.requireScript("echo take | dd of=temporary; mv temporary take")
+	f.PutFile("final", []byte("earlier take"))
+	f.first.requireScript("mv take final")
 }
 
 func testShellSavesInTurn(t *testing.T, f *fixture) {

@@ -56,3 +56,24 @@ func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
 	require.True(t, slices.Equal([]string{"ours" + string(make([]byte, 1<<20-4))}, copies), "expected a copy of the changed range")
 	f.RequireFile("file", []byte("theirs"))
 }
+
+func TestKnownBugFullCacheDiskRefusesLocks(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	f.PutFile("file", nil)
+	m := f.startMountWithCache(t.TempDir(), makeFullDirectory(t), f.GetName())
+	require.ErrorIs(t, lockFile(m.openFile("file", os.O_RDWR), unix.LOCK_EX), unix.ENOLCK, "the bug is fixed: remove the known issue")
+}
+
+func TestKnownBugDisjointLockedRangesConflict(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	f.PutFile("file", []byte("...."))
+	ours, theirs := f.first.openFile("file", os.O_RDWR), f.second.openFile("file", os.O_RDWR)
+	require.NoError(t, errors.Join(lockRange(ours, unix.F_WRLCK, 0, 2), lockRange(theirs, unix.F_WRLCK, 2, 2)))
+	writeTextAt(t, ours, "aa", 0)
+	writeTextAt(t, theirs, "bb", 2)
+	require.NoError(t, lockRange(theirs, unix.F_UNLCK, 2, 2))
+	require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 2), unix.ESTALE, "the bug is fixed: remove the known issue")
+	f.RequireFile("file", []byte("..bb"))
+	require.Equal(t, []string{"aa.."}, f.second.readConflictCopies())
+}

@@ -23,7 +23,12 @@ func testRefilledUnmarkedDirectory(t *testing.T, f *fixture) {
 	}
 	for name, rename := range map[string]func(string){
 		"by-mount": func(name string) { f.second.requireScript("mv " + name + " " + name + ".old") }, "by-client": renameByClient,
-		"after-put": func(name string) { f.PutFile(name+"/pass/frame", []byte("again")); renameByClient(name) },
+		"after-put": func(name string) {
+			for range 12 {
+				f.PutFile(name+"/pass/frame", []byte("again"))
+			}
+			renameByClient(name)
+		},
 	} {
 		f.PutFile(name+"/pass/frame", []byte("obsolete"))
 		directory := f.first.openDirectory(name + "/pass")
@@ -51,7 +56,9 @@ func testUnmarkedDirectoryOutlivesItsFiles(t *testing.T, f *fixture) {
 		f.Cluster.MustRun("rm", fmt.Sprint(f.GetName(), "/a/spool/job-", index-1))
 	}
 	require.NoError(t, openAndClose(directory, "job-4", unix.O_RDONLY))
-	f.PutFile("a/spool/job-4", []byte("again"))
+	for range 40 {
+		f.PutFile("a/spool/job-4", []byte("again"))
+	}
 	require.NoError(t, openAndClose(directory, "job-4", unix.O_RDONLY))
 	f.Cluster.MustRun("rm", f.GetName()+"/a/spool/job-4")
 	f.PutFile("a/spool/job-5", nil)
@@ -69,11 +76,24 @@ func testUnmarkedDirectoryWithoutHistory(t *testing.T, f *fixture) {
 	directory, file := f.first.openDirectory("a"), f.first.openFile("a/file", os.O_WRONLY|os.O_TRUNC)
 	writeText(t, file, "ours")
 	require.NoError(t, file.Close())
-	waitUntil(t, func() bool {
+	isProbePruned := func() bool {
 		_, err := probe.ReadAt(make([]byte, 1), 0)
 		return errors.Is(err, client.ErrVersionPruned)
-	})
+	}
+	waitUntil(t, isProbePruned)
 	require.NoError(t, openAndClose(directory, "file", unix.O_RDONLY))
+
+	// After a put, nothing shows that the directory has stayed. Only a removal is refused, and not by path.
+	f.PutFile("a/file", []byte(makeText("pruned", 1<<20)))
+	probe, err = f.Open(t.Context(), "a/file")
+	require.NoError(t, err)
+	defer probe.Close()
+	f.PutFile("a/file", []byte("theirs"))
+	waitUntil(t, isProbePruned)
+	require.NoError(t, openAndClose(directory, "file", unix.O_RDONLY))
+	require.ErrorIs(t, unix.Unlinkat(directory, "file", 0), syscall.ESTALE)
+	f.first.requireFile("a/file", "theirs")
+	require.NoError(t, unix.Unlink(f.first.getPath("a/file")))
 }
 
 func testDirectoryReturnsByName(t *testing.T, f *fixture) {

@@ -34,6 +34,7 @@ func TestPrivilegedSetups(t *testing.T) {
 		"CreationBelowReplacedDirectory": testCreationBelowReplacedDirectory, "LongAppendCalls": testLongAppendCalls,
 		"HiddenViewerAdvancesNoEditor": testHiddenViewerAdvancesNoEditor, "HiddenProcessSavesAfterReload": testHiddenProcessSavesAfterReload,
 		"HiddenProcessesSaveUnderLock": testHiddenProcessesSaveUnderLock, "OtherUserRenamesFailedSave": testOtherUserRenamesFailedSave,
+		"HiddenProcessClosesAfterRename": testHiddenProcessClosesAfterRename,
 	})
 }
 
@@ -63,16 +64,29 @@ func testTwoUsers(t *testing.T, f *fixture) {
 	require.Len(t, m.readConflictCopies(), 2)
 }
 
+func makeFullDirectory(t *testing.T) string {
+	directory := t.TempDir()
+	skipUnless(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "size=64k"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	require.ErrorIs(t, os.WriteFile(directory+"/filler", make([]byte, 1<<20), 0o600), syscall.ENOSPC)
+	return directory
+}
+
 func testFullCacheDisk(t *testing.T, f *fixture) {
-	cacheDirectory := t.TempDir()
-	skipUnless(t, unix.Mount("tmpfs", cacheDirectory, "tmpfs", 0, "size=64k"))
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(cacheDirectory, unix.MNT_DETACH)) })
-	require.ErrorIs(t, os.WriteFile(cacheDirectory+"/filler", make([]byte, 1<<20), 0o600), syscall.ENOSPC)
+	cacheDirectory := makeFullDirectory(t)
 	m, content := f.startMount("--cache-dir", cacheDirectory, f.GetName()), makeText("content", 3<<20)
 	f.PutFile("read", []byte(content))
 	m.requireFile("read", content)
 	m.writeFile("saved", content)
 	f.RequireFile("saved", []byte(content))
+
+	// The base that the full disk could not take still protects a colleague's save.
+	m.stopProcess(syscall.SIGKILL)
+	m = f.startMountWithCache(m.directory, cacheDirectory, f.GetName())
+	f.PutFile("read", []byte("theirs"))
+	require.ErrorIs(t, saveInPlace(m.getPath("read"), "ours"), syscall.ESTALE)
+	f.RequireFile("read", []byte("theirs"))
+	m.requireFile("saved", content)
 
 	f.Cluster.MustRun("allocation", "set", f.GetName(), "--quota", "1000")
 	require.ErrorIs(t, saveInPlace(m.getPath("saved"), content+"more"), syscall.EDQUOT)

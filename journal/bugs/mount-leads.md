@@ -1,0 +1,19 @@
+# The outcome of the mount's untested cases
+
+The authors and testers of earlier fixes, all models, had reported these without a test.
+
+| Case | Outcome |
+|---|---|
+| A `chmod` makes an overlapping open stale | [Fixed](mount-mode-change-hides-save.md) |
+| A cached read under a lock gives a false conflict | [Fixed](mount-cached-read-under-lock.md) |
+| An `RWF_DSYNC` append above 1 MiB is saved in parts | [Fixed](mount-long-writev-append-is-split.md) |
+| A full cache disk and a restart lose bases | [Fixed](mount-full-cache-loses-bases.md) |
+| A full cache disk refuses each lock | Shows: `TestKnownBugFullCacheDiskRefusesLocks`. A lock without its record would not fence its holder after a restart |
+| Two mounts that change disjoint locked ranges at once conflict | Shows: `TestKnownBugDisjointLockedRangesConflict`. Both edits are kept. No fix was tried; it would have to move an edit's ranges to the current version |
+| A direct read misses appends | Not run again. Such a read at the end of the file refreshes the size (`followAppends`) |
+| `hidepid` has only a unit test | Tried once with `hidepid=2` and a mount without `CAP_SYS_PTRACE`: an outdated editor got its conflict, and a new process could save |
+| The invalidation after a direct write on Linux 6.6 to 6.18 | Not tried, because no such kernel was available |
+| Samba publishes a disconnected client's partial save | Not run again; the manual says so. The mount sees the same close as after a complete upload |
+| A new empty file is published only after its `close` has returned | Not run again; the manual says so. FUSE does not mark the last close, and publishing at an earlier one would empty the target of each redirection |
+| A read in progress sees two versions if a local append follows a remote overwrite | Not run; by reading it does, as the manual says that appends change an open file. Keeping the old version would stop `tail -f` at a truncated log |
+| An editor's unrelated second read advances its base | Not run; it is the rule. No request tells that read from a reload |
