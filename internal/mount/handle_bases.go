@@ -117,7 +117,9 @@ func (h *fileHandle) withdrawUnusedBase(isFlock bool) bool {
 		}
 		flockedIDs[n.entry.fileID] = true
 	}
-	if !h.hasUnusedBase || h.isUnread || h.opener.isHidden() || !n.entry.isStored() {
+	// No cached read of an empty file reaches the mount.
+	mayHaveRead := !h.hasUnusedBase || n.getSize() == 0 && !h.hasDirectReads
+	if mayHaveRead || h.isUnread || h.opener.isHidden() || !n.entry.isStored() {
 		return false
 	}
 	n.volume.bases.forgetRead(n.getPath(), h.opener, h.base)

@@ -9,8 +9,8 @@ import "slices"
 // or under a lock that was taken since.
 //
 // A close and a direct write do name their process, by its lock owner. So a close gives that owner a base for what it has read,
-// which decides its saves in place, and the renames of files that it has saved. An owner is a kernel address. It is unique while
-// its process runs, and its reuse can only cause a conflict.
+// which applies to its saves in place, and to the renames of files that it has saved. An owner is a kernel address, which a later
+// process may get. So its base can only add a conflict.
 
 // maxOwnerBases bounds those of one path, because the mount cannot tell which owners have ended.
 const maxOwnerBases = 32
@@ -60,7 +60,7 @@ func (t *baseTable) findOtherHiddenBase(path string, userID uint32, current stam
 	return stamp{}
 }
 
-// findOwnerBase returns zero if the shared base decides.
+// findOwnerBase returns zero if only the shared base applies.
 func (t *baseTable) findOwnerBase(path string, owner process) stamp {
 	if owner.isLockOwner() {
 		if own := findBaseOf(t.getBases(path), t.getHolder(owner)); own != nil && !t.precedesLock(own) {
@@ -119,6 +119,6 @@ func (n *node) applyOwnerBase() {
 		return
 	}
 	if own := n.volume.bases.findOwnerBase(n.getPath(), e.lockOwner); own != (stamp{}) {
-		e.isOutdated = own != n.entry.stamp
+		e.isOutdated = e.isOutdated || own != n.entry.stamp
 	}
 }

@@ -242,8 +242,10 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 			deleter, deleted := v.bases.getHolder(sender), n.entry
 			deleted.content, deleted.version = nil, result.Version-1
 			deleter.deletedPath, deleter.deleted = path, &deleted
-			// A process that has seen the file deletes it knowingly.
-			if v.bases.findBase(path, sender, &n.entry) != (stamp{}) || sender.isHidden() {
+			// A process that has seen the file deletes it knowingly, and its user's own change is no overlap.
+			isOwn := v.bases.isSavedByUser(path, sender.userID, n.entry.stamp) ||
+				findExtendedVersion(v.bases.getBases(path), sender.userID, &n.entry) != n.entry.fileVersion
+			if isOwn || v.bases.findBase(path, sender, &n.entry) != (stamp{}) || sender.isHidden() {
 				deleter.deletedPath = ""
 			}
 			v.bases.recordRemoval(path, sender, n.entry.stamp)

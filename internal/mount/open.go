@@ -153,7 +153,7 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	f.bypassCacheForAppends(h, flags, out)
-	if n.hasPages && !h.hasDirectReads {
+	if (n.hasPages || n.getSize() == 0) && !h.hasDirectReads {
 		n.recordPageUse(h, true)
 	}
 	return h

@@ -20,9 +20,20 @@ func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer [
 	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) (err error) {
 		h := f.getHandle(in.Fh)
 		end := int64(in.Offset) + int64(in.Size)
+		var previous stamp
+		var isCurrent bool
+		f.runLocked(func() {
+			previous, isCurrent = h.base, h.base == h.node.entry.stamp && h.node.edit != nil && h.node.edit.isAppend
+		})
 		if err := f.publishReadAppends(ctx, f.getHandleNode(h), end); err != nil {
 			return err
 		}
+		// A read that has published another user's appends, and returns all of them, has seen that version.
+		f.runLocked(func() {
+			if n := h.node; isCurrent && h.base == previous && n.entry.stamp != previous && n.edit == nil && end >= n.entry.size {
+				h.recordRead()
+			}
+		})
 		if err := f.followAppends(ctx, h, end); err != nil {
 			return err
 		}

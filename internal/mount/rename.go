@@ -122,9 +122,9 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 			found = r.target.entry
 		}
 		opened, path = v.bases.findOrigin(r.source.getPath(), r.sender, r.source.entry.stamp), r.newParent.getPath()+r.newName
-		// Some libraries delete the target first, as Java's Files.move does.
+		// Some libraries delete the target first, as Java's Files.move does. A file with its final name only replaces a backup.
 		replaced = found
-		if deleter := v.bases.getHolder(r.sender); !found.isPresent() && deleter.deletedPath == path {
+		if deleter := v.bases.getHolder(r.sender); !found.isPresent() && deleter.deletedPath == path && opened != nil && !opened.isMoved {
 			found = *deleter.deleted
 		}
 		isChecked = r.mayReplace && opened != nil && r.findTargetBase(path, &found) == stamp{}
@@ -297,7 +297,10 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 // findTargetBase needs the mutex.
 func (r *rename) findTargetBase(path string, stored *entry) stamp {
 	bases := &r.source.volume.bases
-	return cmp.Or(bases.findOwnerBase(path, r.source.savingOwner), bases.findBase(path, r.sender, stored))
+	if own := bases.findOwnerBase(path, r.source.savingOwner); own != (stamp{}) && own != stored.stamp {
+		return own
+	}
+	return bases.findBase(path, r.sender, stored)
 }
 
 // getTargetEntry returns what the mount has last found under the new name. The caller holds the mutex.

@@ -151,6 +151,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A deletion before the rename hid an overlapping save](mount-deletion-before-rename.md)
 - [The outcome of the mount's untested cases](mount-leads.md)
 - [A full cache disk and a restart hid a conflict](mount-full-cache-loses-bases.md)
+- [A copy of another user's log had an outdated base](mount-read-of-appends-is-outdated.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)

@@ -8,6 +8,8 @@ Found by reading, by a model, and then reproduced.
 
 **Fix.** The rename checks the file that its process has last deleted there. After an overlap it restores that version from the history, and is refused, with its conflict copy.
 
+The first version took Blender's deletion of its own backup for such a step (`mount_backup_rotation_refuses_sequential_save`, `SingleBackup`). The rule now omits the user's own changes, and a source that already has its final name.
+
 **Left.** Without retention, the deleted version may be gone. The rename then fails, and its copy stays.
 
 **Test.** `TestConflicts/DeletionBeforeRename`, which failed before.

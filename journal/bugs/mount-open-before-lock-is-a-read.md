@@ -8,7 +8,9 @@ Found by an independent test of the mount, by a model.
 
 **Fix.** A lock request withdraws a base that comes from the open alone, if no read can have used it: the process has sent none, and the kernel has no pages that it could read. A file on which `flock` was called is then opened with direct I/O, so that this stays known.
 
-**Left.** If the kernel has cached the file at its first `flock` on a mount, or at a wait for `fcntl`, the open still counts. Taking it for unread would let a program that has read before its lock replace a save.
+The first version missed that no read of an empty file reaches the mount, and so lost a save (`mount_lock_forgets_read_of_empty_file`, `ReadOfEmptyFileBeforeLock`).
+
+**Left.** If the file is empty or cached at its first `flock` on a mount, or at a wait for `fcntl`, the open still counts. Taking it for unread would let a program that has read before its lock replace a save.
 
 **Test.** `TestConflicts/OpenBeforeLockIsNoRead`, which failed before.
 

@@ -7,8 +7,10 @@ Found by an independent test of the mount, by a model.
 **Cause.** The kernel sends the process ID 0 for all outside processes, so they shared one base, which each read advanced.
 
 **Fix.** A read no longer advances the shared base, except after a conflict, or under an exclusive lock that was taken since it was set (internal/mount/hidden_processes.go).
-Alone, that would refuse each save after a reload, also Git's. But a close and a direct write carry a lock owner, which is unique among running processes.
-So a close gives that owner a base for what it has read, and that decides its saves in place, and the rename of a file that it has saved. It also keeps an editor outdated after another program's save.
+That leaves an editor unprotected once another program has saved. But a close and a direct write carry a lock owner, which is unique among running processes.
+So a close gives that owner a base for what it has read, which can refuse its saves in place, and the rename of a file that it has saved.
+
+At first that base could also permit a save, so that a reload needed no conflict. But a later `cp` often gets the owner of an ended `cat`, and then replaced a save in 9 of 30 runs (`mount_hidden_viewer_lets_outdated_copy_replace_save`, `HiddenCopyOutAndBack`).
 
 The first version also gave a base to `perl -pi`, which closes its input after its own rename. Later processes with that owner then conflicted (`mount_hidden_in_place_edit_gets_false_conflict`, `HiddenProcessClosesAfterRename`).
 
@@ -16,4 +18,4 @@ The first version also gave a base to `perl -pi`, which closes its input after i
 
 **Test.** `TestPrivilegedSetups`: `HiddenViewerAdvancesNoEditor`, `HiddenProcessSavesAfterReload` and `HiddenProcessesSaveUnderLock` failed before.
 
-**Cost.** On such a mount, a deletion, a rename away, or a save by a process other than the reader is refused once after a colleague's change, and succeeds after another read. A new process may get the lock owner of an ended one, and with it one false conflict.
+**Cost.** On such a mount, the first change of a known file after a colleague's save is refused even after a reload, also for Git, unless it is made under a lock or through the descriptor that has read it. It succeeds after another read. A new process may get the lock owner of an ended one, and with it one false conflict.

@@ -105,3 +105,17 @@ func testOtherUserRenamesFailedSave(t *testing.T, f *fixture) {
 	require.Error(t, err)
 	f.RequireFile("report", []byte("old"))
 }
+
+func testCopyAndTruncateOtherUsersLog(t *testing.T, f *fixture) {
+	m := f.startSharedMount()
+	f.PutFile("log", []byte("stored,"))
+	var log *os.File
+	runAsUser(t, otherUserID, func() {
+		log = m.openFile("log", os.O_WRONLY|os.O_APPEND)
+		writeText(t, log, "pending")
+	})
+	m.requireFile("log", "stored,pending")
+	require.NoError(t, os.Truncate(m.getPath("log"), 0))
+	require.NoError(t, log.Close())
+	f.RequireFile("log", nil)
+}

@@ -13,6 +13,13 @@ import (
 
 // In these tests, the first mount sees none of its callers.
 
+// saveWithoutFork keeps another test's child from closing an inherited descriptor, which would make that child the saver.
+func saveWithoutFork(method, path, content string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	return saveMethods[method](path, content)
+}
+
 func testHiddenViewerAdvancesNoEditor(t *testing.T, f *fixture) {
 	f.first = f.startIsolatedMount()
 	for method, save := range saveMethods {
@@ -25,7 +32,7 @@ func testHiddenViewerAdvancesNoEditor(t *testing.T, f *fixture) {
 			f.RequireFile(name, []byte("theirs"))
 		}
 		f.first.requireFile(name, "theirs")
-		require.NoError(t, save(f.first.getPath(name), "merged"), method)
+		require.NoError(t, saveWithoutFork(method, f.first.getPath(name), "merged"), method)
 		f.RequireFile(name, []byte("merged"))
 	}
 }
@@ -37,11 +44,14 @@ func testHiddenProcessSavesAfterReload(t *testing.T, f *fixture) {
 		f.loadFile(name)
 		f.PutFile(name, []byte("draft"))
 		f.first.requireFile(name, "draft")
-		require.NoError(t, saveMethods[method](f.first.getPath(name), "merged"), method)
+		// The reload may have been a viewer's, until a conflict has been reported.
+		require.ErrorIs(t, saveMethods[method](f.first.getPath(name), "merged"), syscall.ESTALE, method)
+		f.first.requireFile(name, "draft")
+		require.NoError(t, saveWithoutFork(method, f.first.getPath(name), "merged"), method)
 
 		// Another program's save leaves the editor outdated.
 		f.PutFile(name, []byte("their draft"))
-		f.first.requireScript("sed -i 's/ draft/s/' " + name)
+		f.first.requireScript(fmt.Sprintf("for i in 1 2 3 4 5; do sed -i 's/ draft/s/' %s && break; done", name))
 		require.ErrorIs(t, saveMethods[method](f.first.getPath(name), "ours"), syscall.ESTALE, method)
 		f.RequireFile(name, []byte("theirs"))
 	}
@@ -71,4 +81,17 @@ func testHiddenProcessClosesAfterRename(t *testing.T, f *fixture) {
 	f.PutFile("counter", []byte("0"))
 	f.startIsolatedMount().requireScript(`for i in $(seq 30); do perl -pi -e '$_++' counter; done`)
 	f.RequireFile("counter", []byte("30"))
+}
+
+// testHiddenCopyOutAndBack repeats its commands, because only some runs give the second cp the lock owner of cat.
+func testHiddenCopyOutAndBack(t *testing.T, f *fixture) {
+	m, copyPath := f.startIsolatedMount(), t.TempDir()+"/copy"
+	for index := range 20 {
+		name := fmt.Sprint("file-", index)
+		f.PutFile(name, []byte("original"))
+		m.requireScript("cp " + name + " " + copyPath)
+		f.PutFile(name, []byte("theirs"))
+		m.requireScript("cat " + name + "; ! cp " + copyPath + " " + name)
+		f.RequireFile(name, []byte("theirs"))
+	}
 }

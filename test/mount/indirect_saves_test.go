@@ -20,7 +20,8 @@ var indirectSaveTests = map[string]func(*testing.T, *fixture){
 	"RefusedTruncationOfLog": testRefusedTruncationOfLog, "ReopenedOutput": testReopenedOutput,
 	"AppendAfterFailedSave": testAppendAfterFailedSave, "OpenBeforeLockIsNoRead": testOpenBeforeLockIsNoRead,
 	"CreationByAppend": testCreationByAppend, "MappedWritesBeyondQuota": testMappedWritesBeyondQuota,
-	"DeletionBeforeRename": testDeletionBeforeRename,
+	"DeletionBeforeRename": testDeletionBeforeRename, "SingleBackup": testSingleBackup,
+	"ReadOfEmptyFileBeforeLock": testReadOfEmptyFileBeforeLock,
 }
 
 func testFileReturnsAfterDirectoryRename(t *testing.T, f *fixture) {
@@ -196,4 +197,26 @@ func testDeletionBeforeRename(t *testing.T, f *fixture) {
 	f.RequireFile("changed", []byte("theirs"))
 	f.RequireFile("unchanged", []byte("ours"))
 	require.Equal(t, []string{"ours"}, f.second.readConflictCopies())
+}
+
+// testSingleBackup makes the calls of Blender with its default of one backup.
+func testSingleBackup(t *testing.T, f *fixture) {
+	f.PutFile("scene", []byte("original"))
+	for index, m := range []*mount{f.first, f.first, f.first, f.second, f.first, f.first} {
+		path := m.getPath("scene")
+		m.writeFile("scene@", m.readFile("scene")+" edited")
+		require.True(t, syscall.Unlink(path+"1") == nil || index == 0)
+		require.NoError(t, os.Rename(path, path+"1"), "save %d", index)
+		require.NoError(t, os.Rename(path+"@", path), "save %d", index)
+	}
+}
+
+func testReadOfEmptyFileBeforeLock(t *testing.T, f *fixture) {
+	f.PutFile("jobs", nil)
+	file := f.first.openFile("jobs", os.O_RDWR)
+	require.Empty(t, readStart(file))
+	f.second.writeFile("jobs", "theirs")
+	require.NoError(t, lockFile(file, unix.LOCK_EX))
+	require.ErrorIs(t, replaceContent(file, "ours"), syscall.ESTALE)
+	f.RequireFile("jobs", []byte("theirs"))
 }

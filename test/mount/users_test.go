@@ -34,7 +34,8 @@ func TestPrivilegedSetups(t *testing.T) {
 		"CreationBelowReplacedDirectory": testCreationBelowReplacedDirectory, "LongAppendCalls": testLongAppendCalls,
 		"HiddenViewerAdvancesNoEditor": testHiddenViewerAdvancesNoEditor, "HiddenProcessSavesAfterReload": testHiddenProcessSavesAfterReload,
 		"HiddenProcessesSaveUnderLock": testHiddenProcessesSaveUnderLock, "OtherUserRenamesFailedSave": testOtherUserRenamesFailedSave,
-		"HiddenProcessClosesAfterRename": testHiddenProcessClosesAfterRename,
+		"HiddenProcessClosesAfterRename": testHiddenProcessClosesAfterRename, "HiddenCopyOutAndBack": testHiddenCopyOutAndBack,
+		"CopyAndTruncateOtherUsersLog": testCopyAndTruncateOtherUsersLog,
 	})
 }
 
