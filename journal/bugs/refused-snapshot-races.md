@@ -10,6 +10,6 @@ Found by a model, in a run of the controllers' tests with `-race` at a load aver
 
 **Fix.** The peer port reads a request to its end before it refuses it. A sender that stops in mid-transfer can still meet the race, which only etcd can remove.
 
-**Test.** `TestRefusedSnapshotIsReadToItsEnd`.
+**Test.** `TestRefusedSnapshotIsReadToItsEnd`. The first test then passed 30 of 30 finished runs with `-race`, at load averages above 300.
 
 **Cost.** A refused snapshot crosses the network whole.
