@@ -19,7 +19,7 @@ A closed connection does not tell an abandoned request from a finished one. The 
 | `TCP_INFO` after the read | Not built. The read can open the receive window, and the next packet resets the age |
 | `TCP_INFO` before the read | Monotonic, but in ticks of 1 to 10 ms. A start that is one tick early gives sequential saves a false conflict, and a safety margin hides real ones |
 | `SO_TIMESTAMPNS` alone | Precise, but a step of the wall clock changes the age |
-| Both (chosen) | The timestamp is read only once the data is a tick old, and counts only within 50 ms of the monotonic age |
+| Both (chosen) | The timestamp counts only within 50 ms of the monotonic age. It was at first read only once the data was a tick old, which [misordered frames](bugs/ffmpeg-frames-at-two-gateways.md) |
 
 `TCP_INFO` also replaces the read that finds an idle connection empty, so a request costs one further system call. `BenchmarkRoundTrip` in `netio` took 5.2 to 5.6 µs with it and 4.4 to 6.0 µs without,
 in three runs on a loaded machine. A small PUT saves the three `poll` calls of the first fix.

@@ -9,6 +9,10 @@ The first was left open by [an earlier fix](ffmpeg-behind-connection-pool.md). T
 **Fix.** After a conflict, a frame [asks the other gateways](../gateways-ask-each-other.md). It follows an earlier frame of its machine, and yields to a later one. Its first commit is checked also with `last-writer-wins`, or it could replace a later frame.
 A waiting frame ends as soon as a later one arrives.
 
+Small frames were then still misordered (`s3_ffmpeg_last_frame_is_lost_across_gateways`, found by an independent test): a request that was under a kernel tick old counted from its read, which is later by each gateway's own scheduling delay.
+The gateway now always reads the packet's timestamp. That script lost 6 of 40 last frames before, and none of 160 after. It costs one system call for each request, and `TestArrivalTimeIsPreciseWithinATick` covers it.
+Between two machines, the order of such frames is only as exact as their clocks agree, so docs/s3.md still recommends one gateway for each client.
+
 **Tests.** `TestS3/balanced-frames` and `TestGatewayWithFewRequests/superseded-frames`. `TestS3/balanced-conflict` guards the conflict with another client's save.
 
 **Cost.** Such a frame takes a second commit, and so does one that conflicts with another client.

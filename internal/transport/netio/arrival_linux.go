@@ -41,9 +41,7 @@ func (t *transfer) measureArrival(descriptor uintptr) (arrival Arrival, isEmpty 
 			return Arrival{}, info.Segs_in > 0 && info.Bytes_received == readCount && info.State == unix.BPF_TCP_ESTABLISHED
 		}
 		age := time.Duration(info.Last_data_recv) * time.Millisecond
-		if age > 0 {
-			age = combineAges(age, peekTimestampAge(descriptor, now), info.State != unix.BPF_TCP_ESTABLISHED)
-		}
+		age = combineAges(age, peekTimestampAge(descriptor, now), info.State != unix.BPF_TCP_ESTABLISHED)
 		if time.Since(now) < maxMeasurementDuration {
 			return Arrival{Time: now.Add(-age), HasEarlierPackets: info.Data_segs_in-t.readPacketCount > 1}, false
 		}
