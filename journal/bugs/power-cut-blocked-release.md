@@ -6,12 +6,13 @@ Found by an independent test, by a model: `operator_power_cut_blocks_release_of_
 
 **Cause.** The node took over three restarted members for possible old disks. A power cut restarts all ten.
 
-**Fix.** The node doubts a rollback only if it has proof that a write quorum stored the batch: a certificate for a batch with inline fragments. A batch without those arrives with its certificate, so that proves nothing.
+**Fix.** The node needs an admin only if it has proof that a write quorum stored the batch: a certificate for a batch with inline fragments. A batch without those arrives with its certificate, so that proves nothing.
+Without such proof it erases the group's other replicas, and keeps that one for a day of its running time, or until the members prune that version. The status has only the notice `unproven_rollback`.
 
-**Why no rule keeps more.** Take a write that all ten accept, after which nine return to images from just before it. Each disk is then exactly as after a power cut in which the write reached only the tenth.
-Any rule treats both alike. The first takes seven unnoticed old disks, which the fault model excludes, and the second only an ordinary fault. At most three nodes are outside the decision of another batch, and their fragments rebuild nothing.
-A finding of its own was rejected, because it would still need an admin after a power cut.
+**Why no rule can tell.** Take a write that all ten accept, after which nine return to images from just before it. Each disk is then exactly as after a power cut in which the write reached only the tenth.
 
-**Tests.** The power cuts in `TestRolledBackTentativeBatchIsReleased`, and the mutants `interrupted-save-is-kept` and `interrupted-deletion-is-kept`. `TestTentativeBatchOfAnotherLineageIsKept` now uses a certified batch.
+**Failed attempt.** The first fix erased such a batch at once, on the argument that at most three nodes are outside the decision of another, and rebuild nothing. [A second reading](../second-reading.md) refuted that: any three holders rebuild a wide batch.
 
-**Cost.** Its earlier case, the fast path, is in the fault model: `TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased`.
+**Tests.** The power cuts in `TestRolledBackTentativeBatchIsReleased`, `TestUncertifiedBatchOfAnotherLineageIsKept`, `TestUnprovenRollbackIsANoticeForADay`, and the mutants `interrupted-save-is-kept` and `interrupted-deletion-is-kept`.
+
+**Cost.** That replica's space stays used for the day. What follows it is in the fault model: `TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased`.

@@ -33,7 +33,7 @@ var _ = registerMutants([]mutant{
 		{"node/rebuild/release_tail.go", "len(tentative.InlineBlobs) == 0", "false"},
 	}},
 	{"interrupted-save-is-kept", "internal/node/repair.TestRolledBackTentativeBatchIsReleased", []edit{
-		{"node/rebuild/release_tail.go", "version <= l.CertifiedVersion", "l.HasTail"},
+		{"node/rebuild/release_tail.go", "tentative.Version > l.CertifiedVersion", "false"},
 	}},
 	{"unchecked-replica-releases", "internal/node/repair.TestUncheckedReplicaDeletesNoSpreadContent", []edit{
 		{"node/gc/data_allocations.go", "c.repairer.ExpediteFirstCheck(owner)", "false"},

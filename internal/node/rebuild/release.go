@@ -37,6 +37,8 @@ type Release struct {
 	HasTail bool
 	// CertifiedVersion is the last version that the node's certificate covers.
 	CertifiedVersion uint64
+	// AcceptsUnprovenRollback replaces ErrRollbackUnproven by a release.
+	AcceptsUnprovenRollback bool
 	// Store has the fragments, of which the slot's member gets those that it lacks. If it is nil, that member must lack none.
 	Store kv.Store
 }

@@ -13,14 +13,17 @@ import (
 // toleratedOldDiskCount members with old disks cannot make a recovery miss an acknowledged batch.
 const toleratedOldDiskCount = cluster.MemberCount - cluster.WriteQuorum
 
-// checkTail detects members that may have lost a certified batch of the node, instead of rolling it back. A batch without
-// a certificate is no such evidence: a power cut leaves the same disks if it interrupts a write that only this node got.
+// ErrRollbackUnproven is ErrHistoryUnknown for a batch that no other member provably had.
+// A power cut leaves the same disks if it interrupts a write that only this node got, so this needs no admin.
+var ErrRollbackUnproven = fmt.Errorf("%w, or have rolled back an interrupted write", ErrHistoryUnknown)
+
+// checkTail detects members that may have lost a batch of the node, instead of rolling it back.
 func (l *Release) checkTail(done func(error)) { l.checkTailFrom(l.Committed.Version+1, done) }
 
 // checkTailFrom compares one version at a time, up to the first at which the members have another batch.
 func (l *Release) checkTailFrom(version uint64, done func(error)) {
 	var record *history.Record
-	if version <= l.CertifiedVersion && l.Store != nil {
+	if l.HasTail && l.Store != nil {
 		record, _ = history.LoadRecord(l.Store, l.Allocation, version)
 	}
 	if record == nil {
@@ -51,9 +54,13 @@ func (l *Release) checkRollback(encodedTentative, encodedDecided []byte) error {
 	if err != nil {
 		return err
 	}
-	// Such a batch arrives with its certificate, which therefore does not show that any other member had it.
-	if len(tentative.InlineBlobs) == 0 {
-		return nil
+	// A batch without inline fragments arrives with its certificate, which therefore does not show that any other member had it.
+	cause := ErrHistoryUnknown
+	if tentative.Version > l.CertifiedVersion || len(tentative.InlineBlobs) == 0 {
+		if l.AcceptsUnprovenRollback || encodedDecided == nil {
+			return nil
+		}
+		cause = ErrRollbackUnproven
 	}
 	if encodedDecided == nil {
 		return fmt.Errorf("%w: it may have acknowledged version %d of allocation %v, and the members have pruned another",
@@ -73,5 +80,5 @@ func (l *Release) checkRollback(encodedTentative, encodedDecided []byte) error {
 		return nil
 	}
 	return fmt.Errorf("%w: it may have acknowledged version %d of allocation %v, and %d members have restarted since",
-		ErrHistoryUnknown, tentative.Version, l.Allocation, restartCount)
+		cause, tentative.Version, l.Allocation, restartCount)
 }

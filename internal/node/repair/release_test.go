@@ -292,10 +292,16 @@ func TestTentativeBatchOfAnotherLineageIsKept(t *testing.T) {
 	require.ErrorIs(t, runRelease(t, c, release), rebuild.ErrHistoryUnknown)
 }
 
+func TestUncertifiedBatchOfAnotherLineageIsKept(t *testing.T) {
+	c, _, release := loseAcknowledgedTail(t, false)
+	require.ErrorIs(t, runRelease(t, c, release), rebuild.ErrHistoryUnknown)
+}
+
 func TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased(t *testing.T) {
 	c, _, release := loseAcknowledgedTail(t, false)
+	release.AcceptsUnprovenRollback = true
 	require.NoError(t, runRelease(t, c, release), "the bug no longer shows")
-	t.Skip("known bug: a node erases its copy of a batch of the fast path once members with old disks have decided another at that version")
+	t.Skip("known bug: a node erases its copy of a batch of the fast path a day after members with old disks have decided another")
 }
 
 func TestTentativeBatchOfAnotherPrunedLineageIsKept(t *testing.T) {
@@ -359,6 +365,10 @@ func TestRolledBackTentativeBatchIsReleased(t *testing.T) {
 		c.NewClient(client.Allocation).Put("other", "content")
 		c.RequireConverged(time.Minute)
 		release.Group, release.Transport = c.Group, c.Nodes[2].Process
+		if len(test.restarted) == len(allOthers) {
+			require.ErrorIs(t, runRelease(t, c, release), rebuild.ErrRollbackUnproven, name)
+			release.AcceptsUnprovenRollback = true
+		}
 		require.NoError(t, runRelease(t, c, release), name)
 	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
 	candidates := slices.Concat(stored, s.control.ListRecordedGroups())
 	slices.Sort(candidates)
 	var unknown []cluster.GroupID
+	unproven := unprovenRollbacks{}
 	isFinished = true
 	for _, id := range slices.Compact(candidates) {
 		if !s.node.HasLeft(id) {
@@ -64,8 +66,14 @@ func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
 		} else if verdict.Group == nil && slices.Contains(stored, id) {
 			err = rebuild.ErrHistoryUnknown
 		}
-		if errors.Is(err, rebuild.ErrHistoryUnknown) {
+		since := s.getUnprovenRollbacks()[id]
+		switch {
+		case errors.Is(err, rebuild.ErrRollbackUnproven):
+			unproven[id] = cmp.Or(since, time.Now())
+		case errors.Is(err, rebuild.ErrHistoryUnknown):
 			unknown = append(unknown, id)
+		case err != nil && !since.IsZero():
+			unproven[id] = since
 		}
 		if err != nil {
 			s.config.Logger.Debug("keeping replicas of a group that the node has left", "group", id, "error", err)
@@ -73,6 +81,7 @@ func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
 		}
 	}
 	s.unknownGroups.Store(&unknown)
+	s.unprovenRollbacks.Store(&unproven)
 	return isFinished
 }
 
@@ -88,16 +97,22 @@ func (s *server) describeUnknownGroups(ids []cluster.GroupID) (findings []api.Fi
 	return findings
 }
 
-// eraseGroup stops at the first replica that must stay. The others would mostly wait for the same cause.
+// eraseGroup stops at the first replica that must stay, unless its rollback is unproven. The
+// others would mostly wait for the same cause.
 func (s *server) eraseGroup(ctx context.Context, id cluster.GroupID, verdict *api.GroupVerdict) error {
 	checker := s.newReleaseChecker(verdict)
 	defer checker.close()
+	checker.acceptsUnprovenRollback = s.getUnprovenRollbacks().hasExpired(id, time.Now())
+	var unprovenErr error
 	headers := map[cluster.AllocationID]*replica.Header{}
 	snapshot := s.disk.store.NewSnapshot()
 	maps.Insert(headers, replica.ScanReplicas(snapshot, id))
 	snapshot.Close()
 	for allocation, header := range headers {
-		if err := checker.checkReplica(ctx, allocation, header); err != nil {
+		if err := checker.checkReplica(ctx, allocation, header); errors.Is(err, rebuild.ErrRollbackUnproven) {
+			unprovenErr = err
+			continue
+		} else if err != nil {
 			return err
 		}
 		for !s.node.EraseReplica(allocation, header.Slot) {
@@ -106,8 +121,8 @@ func (s *server) eraseGroup(ctx context.Context, id cluster.GroupID, verdict *ap
 			}
 		}
 	}
-	if !s.node.HasLeft(id) {
-		return nil
+	if unprovenErr != nil || !s.node.HasLeft(id) {
+		return unprovenErr
 	}
 	s.catalog.eraseGroup(id)
 	if len(headers) > 0 {

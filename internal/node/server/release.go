@@ -20,6 +20,8 @@ type releaseChecker struct {
 	verdict *api.GroupVerdict
 	// members reaches the verdict's nodes, which the node's map need not have.
 	members *rpc.Pool[cluster.NodeID]
+	// acceptsUnprovenRollback is that of rebuild.Release.
+	acceptsUnprovenRollback bool
 }
 
 func (s *server) newReleaseChecker(verdict *api.GroupVerdict) *releaseChecker {
@@ -31,7 +33,8 @@ func (s *server) newReleaseChecker(verdict *api.GroupVerdict) *releaseChecker {
 		}
 		return "", nil, fmt.Errorf("node ID %d is removed", id)
 	}
-	return &releaseChecker{s, verdict, rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: resolve, Logger: s.config.Logger})}
+	members := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: resolve, Logger: s.config.Logger})
+	return &releaseChecker{server: s, verdict: verdict, members: members}
 }
 
 func (c *releaseChecker) close() { c.members.Close() }
@@ -45,6 +48,7 @@ func (c *releaseChecker) checkReplica(ctx context.Context, allocation cluster.Al
 	for slot := range (replica.LoadEarlierSlots(store, allocation) | 1<<header.Slot).All() {
 		release := rebuild.Release{Allocation: allocation, Slot: slot, Committed: inventory.Summarize(header).Committed, Store: store}
 		release.HasTail, release.CertifiedVersion = len(header.TailWithoutFragments) > 0, header.Certificate.Version
+		release.AcceptsUnprovenRollback = c.acceptsUnprovenRollback
 		if err := c.checkRelease(ctx, release); err != nil {
 			return err
 		}

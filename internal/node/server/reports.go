@@ -59,6 +59,7 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 			s.addRepairReport(&report)
 			report.UnknownGroups = *cmp.Or(s.unknownGroups.Load(), new([]cluster.GroupID))
 			report.Findings = append(report.Findings, s.describeUnknownGroups(report.UnknownGroups)...)
+			report.Findings = append(report.Findings, s.getUnprovenRollbacks().listFindings()...)
 			report.Findings = append(report.Findings, s.listDiskFindings(filesErr)...)
 			report.TimerDelay = s.timerDelays.getMedian(time.Now())
 		} else {

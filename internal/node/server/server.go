@@ -39,9 +39,11 @@ type server struct {
 	catalog     *catalogCopy
 	// unknownGroups has the groups whose replicas the node stores, and that the controllers do not know.
 	unknownGroups atomic.Pointer[[]cluster.GroupID]
-	peers         *rpc.Pool[cluster.NodeID]
-	gate          callbackGate
-	diskQueue     node.DiskQueue
+	// unprovenRollbacks is that of the last pass of eraseLeftGroups.
+	unprovenRollbacks atomic.Pointer[unprovenRollbacks]
+	peers             *rpc.Pool[cluster.NodeID]
+	gate              callbackGate
+	diskQueue         node.DiskQueue
 	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
 	router *router.Router
 	// filesystemID is the result of readFilesystemID for the bulk directory, or else the data directory.
