@@ -49,7 +49,7 @@ The rows are those of the README's first two tables of [known issues](../README.
 | A modified node | [Records are unsigned](bugs/leads-controllers.md) | **Unsound as "no server can prevent".** Fix: the controllers sign the records that nodes keep for a recovery. It gains little while a node can change all data |
 | Three old disks among seven holders | [Six members equal those after four losses](bugs/three-old-disks.md#why-no-rule-covers-three-among-seven) | Sound. P2 requires an answer from those six |
 | A false conflict beside two old disks | [Five certificates are also an unacknowledged write](bugs/three-old-disks.md) | **Unsound.** The entry concedes that the members' runs tell the cases apart, and in the test the batch is still tentative, so its witnesses are known. Fix: if members that restarted since the batch could complete its quorum, the base is uncertain, and the write gets "unavailable" instead of a conflict. No data is at risk |
-| A left node erases an uncertified batch | [It equals a power cut, and three nodes rebuild nothing](bugs/power-cut-blocked-release.md) | **Unsound.** A batch on the fast path is wide, and [any three holders rebuild that](../docs/protocol.md). Equal disks also permit keeping both. Fix: release the slot, but keep the tail's records and fragments for the retention, with a notice that needs no admin. The fault exceeds P2 |
+| A left node erases an uncertified batch | [It equals a power cut, and three nodes rebuild nothing](bugs/power-cut-blocked-release.md) | **Unsound.** A batch on the fast path is wide, and [any three holders rebuild that](../docs/protocol.md). Equal disks also permit keeping both. Fix: release the slot, but keep the tail's records and fragments for the retention, with a notice that needs no admin. The fault exceeds P2. The node now keeps that replica for a day |
 | Superseded members are a quorum | [They equal a group without controllers and three members](bugs/superseded-processes.md) | Sound. P6 requires that write, which excludes leases |
 | Six removed nodes verify old images | [They equal a cluster after a power cut](bugs/joins-without-witnesses.md) | Sound |
 | Bulk confirmation beside unread damage | [Reading more starved other saves](bugs/damaged-holder.md) | Sound, after a real attempt. The damaged fragment is the one loss that P2 covers before repair |
