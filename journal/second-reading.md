@@ -29,6 +29,8 @@ Files that the table omits only gained cases, followed a signature or a text, or
 | `TestOwnerQueuesSealedRangesAndReleasedBlobs` | One release has both deletions | [Yes](bugs/spread-many-writers-stop-release.md) | Yes: the same changes, order and final state |
 | The mutants of renamed files, provisional keys and interrupted submissions | They follow the rewritten code. `horizon-passes-renamed-lost-file` went with its rule | Yes | Each rule that remains has a mutant |
 
+Afterwards, `checkReadResult` was limited to earlier clients, and the watch and repetition tests got their cases back.
+
 ## Arguments for the open losses and wrong answers
 
 The rows are those of the README's first two tables of [known issues](../README.md#known-issues), and then those of the [fault model](../docs/guarantees.md#fault-model).

@@ -79,9 +79,11 @@ func TestWatchReportsEachCommittedChangeOnceDuringFaults(t *testing.T) {
 	require.Len(t, events, len(expectedVersions))
 
 	c.MustRun("mv", "film/frames", "film/done")
-	resumed := startWatch(t, c, "film/frames/", events[len(events)-2].Position)("done/")
-	require.Equal(t, events[len(events)-1], resumed[0])
-	require.Equal(t, []string{"rename-prefix", "frames/"}, []string{resumed[1].Kind, resumed[1].Source})
+	for _, since := range []any{events[len(events)-2].Position, events[len(events)-2].Version} {
+		resumed := startWatch(t, c, "film/frames/", since)("done/")
+		require.Equal(t, events[len(events)-1], resumed[0])
+		require.Equal(t, []string{"rename-prefix", "frames/"}, []string{resumed[1].Kind, resumed[1].Source})
+	}
 	requireWatchFailsAfterPrune(t, allocation)
 }
 

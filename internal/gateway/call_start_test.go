@@ -163,6 +163,8 @@ func TestRepetitionOutlastsTheLogsOfTheMembers(t *testing.T) {
 		f.mustPut(key, makeData(1))
 		f.refuseFirstAttempt(key)
 	}
+	f.mustPut("same-gateway", makeData(1))
+	f.withSecondGateway().refuseFirstAttempt("same-gateway")
 	// The estimate by the members' clocks is late by a round trip.
 	time.Sleep(2 * time.Second)
 	f.mustPut("saved", makeData(3))
@@ -172,12 +174,14 @@ func TestRepetitionOutlastsTheLogsOfTheMembers(t *testing.T) {
 	}
 	f.cluster.Kill(nodes...)
 	f.cluster.Start(nodes...)
-	attempt := 1
-	require.Eventually(t, func() bool {
-		attempt++
-		_, err := f.asAttempt(attempt).put("unchanged", makeData(2), s3.PutObjectInput{})
-		return err == nil
-	}, clustertest.ConvergenceTimeout, 100*time.Millisecond)
+	for _, key := range []string{"same-gateway", "unchanged"} {
+		attempt := 1
+		require.Eventually(t, func() bool {
+			attempt++
+			_, err := f.asAttempt(attempt).put(key, makeData(2), s3.PutObjectInput{})
+			return err == nil
+		}, clustertest.ConvergenceTimeout, 100*time.Millisecond, key)
+	}
 	_, err := f.asAttempt(2).put("saved", makeData(2), s3.PutObjectInput{})
 	require.Error(t, err)
 	f.requireContent("saved", makeData(3))

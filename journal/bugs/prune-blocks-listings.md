@@ -18,7 +18,6 @@ The checker forbids that too, so no product can pass the released test if its ki
 
 **Failed attempt.** The injector looked for a tentative batch 0.5 s after its kills, and then repeated them up to three times, or restarted the four nodes of `wipe-four`. That excused a batch of any origin, in `wipe-four` without a limit.
 It now raises the retention, waits until no version changes for 1.5 s, and kills once. No batch is excused. The released test could also meet a prune that fell due after its kills, so a further allocation now has one in every run.
-That is weaker than before in one respect: an inspection does not show when a batch began, so the check also excuses one from the 0.5 s after the kills, here and in `wipe-four`. A later one still fails the run.
 
 **Test.** `TestPruneWithoutAQuorumLeavesListingsReadable`.
 

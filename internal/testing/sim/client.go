@@ -78,7 +78,7 @@ func (c *client) startRead(query history.Query, done func(*coordinator.ReadResul
 	c.coordinator.Read(options, func(result *coordinator.ReadResult, err error) {
 		c.pendingCount--
 		c.sim.logf("%s: read of %q returns error %v", c.name, query.Path, err)
-		c.model.checkReadResult(&options, minVersion, result, err)
+		c.model.checkReadResult(&options, minVersion, c.isOldClient, result, err)
 		if done != nil {
 			done(result, err)
 		}

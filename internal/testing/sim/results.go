@@ -140,7 +140,9 @@ func (m *allocationModel) checkAcknowledgement(o *operation, submission *coordin
 }
 
 // checkReadResult checks linearizability. minVersion had been declared decided when the read began.
-func (m *allocationModel) checkReadResult(options *coordinator.ReadOptions, minVersion uint64, result *coordinator.ReadResult, err error) {
+func (m *allocationModel) checkReadResult(
+	options *coordinator.ReadOptions, minVersion uint64, isOldClient bool, result *coordinator.ReadResult, err error,
+) {
 	s, query := m.sim, &options.Query
 	if err != nil {
 		if !errors.Is(err, wire.ErrUnavailable) {
@@ -162,7 +164,8 @@ func (m *allocationModel) checkReadResult(options *coordinator.ReadOptions, minV
 	expected.Version = answer.Version
 	// An earlier client gets no later field.
 	actual := codec.Encode(&answer)
-	if !bytes.Equal(actual, codec.Encode(expected)) && !bytes.Equal(actual, codec.EncodeVersion(expected, wire.MinVersion)) {
+	isEarlierAnswer := isOldClient && bytes.Equal(actual, codec.EncodeVersion(expected, wire.MinVersion))
+	if !bytes.Equal(actual, codec.Encode(expected)) && !isEarlierAnswer {
 		s.failf("stale read: answer to %+v at version %d is not the decided one at version %d",
 			*query, answer.Version, version.state.Head.Version)
 	}
