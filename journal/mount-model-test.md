@@ -6,27 +6,43 @@ The fault test and fsx have one process for each file, and no cached name. They 
 
 ## Design
 
-`TestModel` runs six processes, of two users on two mounts, one call at a time. A seed interleaves their reads, listings, saves in place and by rename, appends, mappings, locks, removals, and renames of files and directories,
-with refused saves, evicted names and killed mounts. The model says whether a change must succeed, must conflict, or may do either where the manual leaves that open. After each step, the stored files must equal the model's.
-`OSTRAKA_MOUNT_SEEDS` sets the number of seeds, by default 3.
+`TestPrivilegedSetups/Model` runs six processes, of two users on two mounts, one call at a time. A seed interleaves their reads, copies by `sendfile`, listings, saves in place and by one or two renames, appends, mappings, locks,
+removals, and renames of files and directories, with refused saves, evicted names and killed mounts. The model says whether each change must succeed or must conflict. After each step, the stored files must equal the model's,
+and a conflict must have left one copy with the refused content. CI runs 4 seeds of 300 steps, about 900 calls each. `OSTRAKA_MOUNT_SEEDS` sets the number of seeds.
 
-## Results
+## Making it deterministic
 
-It found two bugs of [the directories' identity](bugs/mount-directory-was-a-path.md), each in one seed. Both needed a name that the kernel still had cached.
-So a bug may show in only some runs of its seed. The default seeds passed 20 times before the second fix, but only on a loaded machine, where fewer names are still cached.
+The first version was not fit for CI. It found two bugs of [the directories' identity](bugs/mount-directory-was-a-path.md), but its seeds passed only on a loaded machine, and it missed an undone rule for bases.
 
-| Undone rule | Failed, of 3 seeds |
+| Cause | Change |
 |---|---|
-| An open bypasses the kernel's outdated size | 1 |
-| A directory is its marker | 3 |
-| A lock refreshes each descriptor of its holder | 1 |
-| A save advances only the bases that were current | 0; 1 with an earlier mix of steps |
-| A temporary file whose save has failed is not renamed | 3, with that earlier mix |
-| A read publishes the appends that it covers | 3, with that earlier mix |
+| A change could "succeed or conflict" where the manual leaves a base open. The model followed the result, so one seed had many sequences | The process reads the file first. No result decides a later call |
+| The kernel releases a handle after its close has returned | The next call waits until the mount's count of open files is right |
+| Each conflict or removal made the bases unknown | They stay known unless they were of the removed version, or a directory was renamed |
+| Random steps rarely met within the second for which a name is cached | Some steps are sequences: a listing, another mount's change and a read; saves in turn on one mount; a working directory that is replaced |
+| `os.OpenFile` may call `fstat`, which corrects the kernel's size | The processes call `open` directly |
+
+The default seeds passed 20 runs in a row, each with the same numbers of calls, changes and conflicts. A run took 9 to 31 s on a busy machine, and up to 125 s at 20 times its capacity. With one kind of step fewer, 80 seeds passed, and so did 24 each with a mount that lets the kernel cache names for 20 ms, and for an hour.
+Those stand for a slow and a fast machine. Load can only hide a bug that needs a cached name.
+
+## Undone fixes
+
+Each row was run once, with the default seeds.
+
+| Cause of losses | Undone rule | Failed, of 4 seeds |
+|---|---|---|
+| An open trusts the kernel's cache | An open bypasses the kernel's outdated size | 4 |
+| | A directory is its marker | 3 |
+| A lock does not cover its holder's reads | A lock refreshes each descriptor of its holder | 4 |
+| A base is guessed | A save advances only the bases that were current | 3 |
+| | A save advances only its own user's bases | 4 |
+| A failed save drops bytes | A temporary file whose save has failed is not renamed | 4 |
+| An append is a rewrite | An append moves to the current end of its file | 3 |
+| | A read publishes the appends that it covers | 2 |
 
 ## Not covered
 
-Concurrent calls, processes of one mount that share unsaved changes, shells, and `last-writer-wins`.
+Concurrent calls, processes of one mount that share unsaved changes, shells, outages, and `last-writer-wins`. `TestCommandAndTools` runs Git, SQLite with two connections, `sed -i` and Vim, in turn and with an overlap.
 
-**It is not in CI yet.** Its default seeds passed 20 times only on an overloaded machine, where few names stay cached, and undoing the rule for bases did not make them fail.
-`git apply experiments/mount-model/tests.patch` adds it to `test/mount`.
+The first test of Vim failed 4 of 20 runs, and showed that [a cached `stat`](mount-exact-names.md) can cause a false warning. If another mount saves a file within a second of its listing or creation, and Vim opens it then,
+Vim has the old time with the new content, and asks before its save. In a script it exits with 0, and has saved nothing. The test now opens the file first.

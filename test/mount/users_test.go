@@ -25,7 +25,9 @@ func requireRoot(t *testing.T) {
 
 func TestPrivilegedSetups(t *testing.T) {
 	requireRoot(t)
-	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
+	c := startCluster(t)
+	t.Run("Model", func(t *testing.T) { testModel(t, c) })
+	runSubtests(t, c, map[string]func(*testing.T, *fixture){
 		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba, "EvictedAllocation": testEvictedAllocation,
 		"EditOfOneUser": testEditOfOneUser, "SaveByAnotherUser": testSaveByAnotherUser,
 		"AbortedConnection": testAbortedConnection, "UnmountBeforeRelease": testUnmountBeforeRelease,
