@@ -98,6 +98,9 @@ func (e *Edit) WriteAt(data []byte, offset int64) (int, error) {
 	if err := e.checkRange(offset, len(data)); err != nil {
 		return 0, e.wrapError(err)
 	}
+	if err := e.draft.CheckWrite(offset, int64(len(data))); err != nil {
+		return 0, e.wrapError(err)
+	}
 	for start := 0; start < len(data); start += maxWriteSize {
 		err := e.draft.WaitForSpace(e.store.Lifetime)
 		if err == nil {

@@ -73,6 +73,14 @@ func (f *fileSystem) storeMarker(ctx context.Context, directory, child *node) er
 	return err
 }
 
+// keepDirectory is storeMarker before a deletion, which must work on full nodes too. The directory then ends with its last file.
+func (f *fileSystem) keepDirectory(ctx context.Context, directory, child *node) error {
+	if err := f.storeMarker(ctx, directory, child); !errors.Is(err, engine.ErrNoSpace) {
+		return err
+	}
+	return nil
+}
+
 func (f *fileSystem) checkNewName(ctx context.Context, parent *node, name string) error {
 	if err := parent.volume.checkWriteGrant(ctx); err != nil {
 		return err
@@ -225,7 +233,7 @@ func (f *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, 
 }
 
 func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fuse.InHeader) error {
-	if err := f.storeMarker(ctx, parent, n); err != nil {
+	if err := f.keepDirectory(ctx, parent, n); err != nil {
 		return err
 	}
 	v, sender := n.volume, f.threads.findProcess(header)
@@ -289,7 +297,7 @@ func (f *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, n
 		if f.runLocked(func() { hasFile = n.hasUnpublishedFile() }); hasFile {
 			return syscall.ENOTEMPTY
 		}
-		if err := f.storeMarker(ctx, parent, n); err != nil {
+		if err := f.keepDirectory(ctx, parent, n); err != nil {
 			return err
 		}
 		err = f.commitInDirectories(ctx, []*node{parent}, sharedWeight, func(m *engine.Mutation) {

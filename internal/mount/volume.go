@@ -98,7 +98,9 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 
 func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, inodeMask uint64) *volume {
 	return &volume{
-		Store:  content.Store{Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache},
+		Store: content.Store{
+			Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache, UploadLimit: content.NewUploadLimit(),
+		},
 		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{}, flockedIDs: map[uint64]bool{},
 		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: makeBaseTable(&f.threads),
 		inodeOwnerIDs:  map[uint64]uint64{},

@@ -49,6 +49,9 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			}
 			// No program gets the error of a mapped write, or can repeat it. The save fails instead, and keeps the content.
 			if change.writer != nil {
+				if err := e.draft.CheckWrite(offset, int64(len(data))); err != nil {
+					return err
+				}
 				err = f.checkQuota(ctx, h, offset, int64(len(data)))
 			}
 			// A refused append leaves no gap, so the earlier ones are still saved, and later ones may succeed.

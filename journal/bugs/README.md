@@ -114,6 +114,11 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A mount reported an intact file as pruned](mount-intact-file-reported-as-pruned.md)
 - [The kernel repeated a conflicting call, which then succeeded](mount-kernel-repeats-conflict.md)
 - [A mount's listings omitted names](mount-listings-omit-names.md)
+- [A save stored the holes of a sparse file, and failed late at the limit on extents](mount-sparse-save-fills-holes.md)
+- [The save of random writes downloaded its file many times](stress-random-writes-make-close-download-file-many-times.md)
+- [On full nodes, a mount could not delete the files of a directory without a marker](mount-delete-fails-on-full-nodes.md)
+- [A mount's memory grew with its concurrent saves](stress-concurrent-saves-exceed-mount-memory.md)
+- [A suspended mount failed the save of a spread file whose bytes it had](mount-expired-spread-upload-fails-save.md)
 - [One unavailable small file blocked its directory on a mount](mount-lookup-waits-for-content.md)
 - [An open trusted what the kernel had cached](mount-open-trusts-kernel-cache.md)
 - [Programs succeeded on an exhausted quota](mount-quota-fails-late.md)
@@ -343,18 +348,14 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A proxy's copy of a repetition got a false conflict](copied-repetition-false-conflict.md)
 - [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
-- Open: [The nodes are full, and a directory has no marker: a mount cannot delete its files](open-mount-delete-fails-on-full-nodes.md)
 - Open: [Another machine adds a file to a large directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
-- Open: [A mount is suspended for over an hour while it writes to a spread allocation: the save fails; up to 64 MiB are in `unsaved/`](open-mount-expired-spread-upload-fails-save.md)
-- Open: [A sparse file has over about 2,000 written ranges: its save stores the holes](open-mount-sparse-save-fills-holes.md)
+- Open: [Another machine adds a file to a directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
 - Open: [`put` of standard input is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
-- Open: [Hundreds of files are closed at once on a mount: its memory exceeds its limits](open-stress-concurrent-saves-exceed-mount-memory.md)
-- Open: [Over 64 MiB of small random writes precede one save: it downloads the file many times](open-stress-random-writes-make-close-download-file-many-times.md)
 - [Many writing processes stopped the release of spread content](spread-many-writers-stop-release.md)
 - [One absent member delayed the deletion of all spread content](spread-deletion-keeps-space-while-one-node-is-down.md)
 - [The expiry aborted a spread multipart upload during a part](spread-expiry-aborts-upload-with-running-part.md)

@@ -22,7 +22,10 @@ import (
 )
 
 func TestCommandAndTools(t *testing.T) {
-	runSubtests(t, startCluster(t), map[string]func(*testing.T, *fixture){
+	c := startCluster(t)
+	runSubtests(t, c, programTests)
+	runSubtests(t, c, limitTests)
+	runSubtests(t, c, map[string]func(*testing.T, *fixture){
 		"BadArguments": testBadArguments, "Fstab": testFstab, "Metrics": testMetrics, "S3": testS3, "CLI": testCLI,
 		"Archivers": testArchivers, "Git": testGit, "FFmpeg": testFFmpeg, "DownloadBesideWriter": testRecursiveDownloadKeepsAnOpenFile,
 		"ForeignAttributes": testInterfacesKeepForeignAttributes,

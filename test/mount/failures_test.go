@@ -165,7 +165,26 @@ func testAbortedConnection(t *testing.T, f *fixture) {
 }
 
 func TestExpiredUploadIsRepeated(t *testing.T) {
-	f := newFixture(t, startCluster(t, "OSTRAKA_STAGING_TIMEOUT=1s"))
+	runSubtests(t, startCluster(t, "OSTRAKA_STAGING_TIMEOUT=1s"), map[string]func(*testing.T, *fixture){
+		"Local": testExpiredLocalUpload, "Spread": testExpiredSpreadUpload,
+	})
+}
+
+func testExpiredLocalUpload(_ *testing.T, f *fixture) { f.saveWithSuspendedMount(f.hasAbortedBlob) }
+
+func (f *fixture) hasAbortedBlob() bool {
+	for record, err := range f.Log(f.T.Context()) {
+		if err == nil && slices.ContainsFunc(record.Operations, func(o client.LogOperation) bool {
+			return o.Author == gc.Author && slices.ContainsFunc(o.Changes, func(c client.LogChange) bool { return c.Kind == "abort-blob" })
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *fixture) saveWithSuspendedMount(hasExpired func() bool) {
+	t := f.T
 	// The last writes wait for the first upload.
 	const size = 16 << 20
 	content, pipePath := filepath.Join(t.TempDir(), "content"), filepath.Join(t.TempDir(), "pipe")
@@ -173,14 +192,7 @@ func TestExpiredUploadIsRepeated(t *testing.T) {
 	s := f.first.startShell()
 	require.Empty(t, s.runCommand(fmt.Sprintf("dd status=none bs=1M if=%s of=file & exec 3>%[1]s; cat %s >&3", pipePath, content)))
 	f.first.pauseProcess()
-	waitUntil(t, func() bool {
-		for record, err := range f.Log(t.Context()) {
-			if err == nil && slices.ContainsFunc(record.Operations, func(o client.LogOperation) bool { return o.Author == gc.Author }) {
-				return true
-			}
-		}
-		return false
-	})
+	waitUntil(t, hasExpired)
 	require.NoError(t, f.first.command.Process.Signal(syscall.SIGCONT))
 	require.Empty(t, s.runCommand("exec 3>&-; wait"))
 	f.RequireFile("file", []byte(makeText("content", size)))

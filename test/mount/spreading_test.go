@@ -11,14 +11,44 @@ import (
 	"github.com/picoleta/ostraka/client"
 )
 
+// enableSpreading returns once the allocation has a data group, with the result of readDataVersion.
+func (f *fixture) enableSpreading() (dataVersion uint64) {
+	require.NoError(f.T, f.UpdateSettings(f.T.Context(), client.SettingsUpdate{Placement: new(client.PlacementSpread)}))
+	waitUntil(f.T, func() bool {
+		dataVersion = f.readDataVersion()
+		return dataVersion > 0
+	})
+	return dataVersion
+}
+
+// readDataVersion returns the sum of the versions of the data allocations, or 0 after an error.
+func (f *fixture) readDataVersion() (sum uint64) {
+	inspection, err := f.Inspect(f.T.Context())
+	if err != nil {
+		return 0
+	}
+	for _, group := range inspection.DataGroups {
+		var version uint64
+		for _, member := range group.Members {
+			version = max(version, member.Version)
+		}
+		sum += version
+	}
+	return sum
+}
+
+// testExpiredSpreadUpload stores nothing before, so the next version of a data allocation is the abort of a blob.
+func testExpiredSpreadUpload(_ *testing.T, f *fixture) {
+	initialVersion := f.enableSpreading()
+	f.first = f.startMount(f.GetName())
+	// The blobs stay in the own group if no range opens in time.
+	f.saveWithSuspendedMount(func() bool { return f.readDataVersion() > initialVersion || f.hasAbortedBlob() })
+}
+
 func TestSpreadFileIsSavedAndChangedInPlace(t *testing.T) {
 	f := newFixture(t, startCluster(t))
-	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{Placement: new(client.PlacementSpread)}))
+	f.enableSpreading()
 	content := makeText("spread", 3<<20)
-	waitUntil(t, func() bool {
-		inspection, err := f.Inspect(t.Context())
-		return err == nil && len(inspection.DataGroups) > 0
-	})
 	waitUntil(t, func() bool {
 		saveErr := os.WriteFile(f.first.getPath("file"), []byte(content), 0o600)
 		summary, err := f.GetSummary(t.Context())

@@ -2,9 +2,11 @@ package content
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -12,7 +14,8 @@ const (
 	// Adjacent extents below shortExtentSize are joined once that removes minRemovedExtents, so a log stays fast to read.
 	shortExtentSize   = 256 << 10
 	minRemovedExtents = 64
-	// A file may have baseExtentLimit extents, and one more for each bytesPerExtent, before longer ones are joined too.
+	// A file may have baseExtentLimit extents, one more for each bytesPerExtent, and two for each hole,
+	// before longer ones are joined too.
 	// Each save rewrites the whole list on every member, but joining long extents uploads their data again.
 	baseExtentLimit = 4096
 	bytesPerExtent  = 2 << 20
@@ -23,39 +26,48 @@ const (
 
 // compactPieces rewrites fragmented ranges, so that the number of extents stays bounded.
 func (d *Draft) compactPieces(ctx context.Context) error {
-	extentLimit := int(min(baseExtentLimit+d.size/bytesPerExtent, history.MaxExtents))
+	extentLimit := int(baseExtentLimit + d.size/bytesPerExtent)
 	for maxSize := int64(shortExtentSize); maxSize <= maxJoinedExtentSize; maxSize *= 4 {
 		pieces := d.listPiecesAndHoles()
-		ranges, removedCount := findFragmentedRanges(pieces, maxSize, len(pieces) > extentLimit)
-		if len(pieces) <= extentLimit && (maxSize > shortExtentSize || removedCount < minRemovedExtents) {
-			break
+		isFragmented := len(pieces)-2*countHoles(pieces, minHoleSize) > extentLimit || len(pieces) > history.MaxExtents
+		ranges, removedCount := findFragmentedRanges(pieces, maxSize, isFragmented)
+		if !isFragmented && (maxSize > shortExtentSize || removedCount < minRemovedExtents) {
+			return nil
 		}
-		for _, fragmented := range ranges {
-			if err := d.rewriteRange(ctx, fragmented.Start, fragmented.End); err != nil {
-				return err
-			}
+		if err := d.rewriteRanges(ctx, ranges); err != nil {
+			return err
 		}
+		if err := d.fillShortestHoles(ctx, maxSize); err != nil {
+			return err
+		}
+	}
+	if extentCount := len(d.listPiecesAndHoles()); extentCount > history.MaxExtents {
+		return fmt.Errorf("%w: the file would have %d extents, and the limit is %d", engine.ErrTooLarge, extentCount, history.MaxExtents)
 	}
 	return nil
 }
 
 // findFragmentedRanges returns each series of several pieces below maxSize, and the number of extents that joining them removes.
+// With fillsHoles, a series includes the holes below minHoleSize.
 func findFragmentedRanges(pieces []piece, maxSize int64, fillsHoles bool) (ranges []Range, removedCount int) {
 	isShort := func(p piece) bool {
-		return p.getLength() < maxSize && (fillsHoles || p.segment != nil || p.version != nil)
+		return p.getLength() < maxSize && (!p.isHole() || fillsHoles && p.getLength() < minHoleSize)
 	}
 	for i := 1; i < len(pieces); i++ {
-		if !isShort(pieces[i-1]) || !isShort(pieces[i]) {
-			continue
-		}
-		removedCount++
-		if last := len(ranges) - 1; last >= 0 && ranges[last].End == pieces[i].start {
-			ranges[last].End = pieces[i].end
-		} else {
-			ranges = append(ranges, Range{pieces[i-1].start, pieces[i].end})
+		if isShort(pieces[i-1]) && isShort(pieces[i]) {
+			ranges, removedCount = addOverlappingRange(ranges, Range{pieces[i-1].start, pieces[i].end}), removedCount+1
 		}
 	}
 	return ranges, removedCount
+}
+
+// addOverlappingRange joins added to the last of ranges if they overlap.
+func addOverlappingRange(ranges []Range, added Range) []Range {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].End > added.Start {
+		ranges[last].End = added.End
+		return ranges
+	}
+	return append(ranges, added)
 }
 
 // listPiecesAndHoles covers the whole content. A hole is a piece with neither a segment nor a version.
@@ -71,6 +83,15 @@ func (d *Draft) listPiecesAndHoles() (pieces []piece) {
 		pieces = append(pieces, piece{start: end, end: d.size})
 	}
 	return pieces
+}
+
+func (d *Draft) rewriteRanges(ctx context.Context, ranges []Range) error {
+	for _, rewritten := range ranges {
+		if err := d.rewriteRange(ctx, rewritten.Start, rewritten.End); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rewriteRange copies [start, end) to the draft's segments, in order.

@@ -28,6 +28,8 @@ type Draft struct {
 	stagedCount, releasedCount int
 	// writtenBytes counts what WriteAt has added to segments, and retainedSize is that of the sealed ones with hasWrites.
 	sealedBytes, writtenBytes, retainedSize int64
+	// spareHoleCount is the number of long holes that writes may add before CheckWrite counts them again.
+	spareHoleCount int
 }
 
 // piece maps [start, end) of the file to the bytes at sourceOffset of either segment or version.
@@ -109,6 +111,9 @@ func (d *Draft) Truncate(size int64) {
 
 // setPiece joins only the pieces of a segment, so that each piece becomes one extent.
 func (d *Draft) setPiece(added piece) {
+	if d.open != nil && added.segment == d.open {
+		d.open.recordRange(added.start, added.end)
+	}
 	if added.start < d.size {
 		d.PunchHole(added.start, added.end)
 	}
@@ -175,6 +180,7 @@ func (d *Draft) appendToSegments(data []byte, offset int64, hasWrites bool) erro
 		d.open.hasWrites = d.open.hasWrites || hasWrites
 		d.setPiece(piece{start: offset, end: offset + length, segment: d.open, sourceOffset: d.open.size})
 		if d.open.size += length; d.open.size == capacity {
+			d.sortOpenSegment()
 			d.sealSegment()
 		}
 		data, offset = data[length:], offset+length

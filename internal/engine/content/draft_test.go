@@ -35,6 +35,10 @@ func (s *memoryStore) StageContent(_ context.Context, data *io.SectionReader, _ 
 	if err = errors.Join(err, s.err); err != nil {
 		return nil, err
 	}
+	// A save that fills holes could otherwise exhaust the memory of the machine.
+	if s.getStoredSize() > 1<<30 {
+		return nil, engine.ErrNoSpace
+	}
 	s.lastSequence++
 	blob := history.Blob{ID: cluster.UniqueID{Sequence: s.lastSequence}, Size: data.Size()}
 	s.blobs[blob] = staged

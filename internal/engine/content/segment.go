@@ -28,11 +28,13 @@ type Stager interface {
 	AbortContent(body *engine.PreparedBody)
 }
 
-// segment is a log of written bytes, in the order of their arrival. Once it is full, it is sealed and staged as it is.
+// segment is a log of written bytes, in the order of their arrival. Once it is full, it may be sorted, and is sealed and staged.
 type segment struct {
 	size int64
 	// hasWrites means that some bytes come from WriteAt. No stored version has those.
 	hasWrites bool
+	// ranges cover the pieces that refer to the segment, in the order of their writes. They are nil once it is sealed.
+	ranges []Range
 	// spool is nil once only the members have the bytes.
 	spool *spool
 	// upload is nil unless an upload has begun whose result the draft has not taken.
@@ -86,6 +88,7 @@ func (d *Draft) sealSegment() {
 	if d.startUpload(d.open); d.open.hasWrites {
 		d.retainedSize += d.open.size
 	}
+	d.open.ranges = nil
 	d.sealed, d.sealedBytes, d.open = append(d.sealed, d.open), d.sealedBytes+d.open.size, nil
 }
 

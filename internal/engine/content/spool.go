@@ -54,6 +54,14 @@ func (s *spool) writeAt(data []byte, offset int64) error {
 	return nil
 }
 
+// WriteAt implements io.WriterAt for an offset of at most the length.
+func (s *spool) WriteAt(data []byte, offset int64) (int, error) {
+	if err := s.writeAt(data, offset); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
 func (s *spool) writeToFile(data []byte, offset int64) (err error) {
 	if s.file == nil {
 		if s.file, err = createUnlinkedFile(s.space.Directory); err != nil {

@@ -19,6 +19,8 @@ type Store struct {
 	Handle     *engine.Handle
 	Allocation cluster.AllocationID
 	Cache      *Cache
+	// UploadLimit may be nil for a store with one draft.
+	UploadLimit *UploadLimit
 	// Timeout is the time for which each step is repeated while there is no quorum.
 	Timeout time.Duration
 	// Lifetime bounds the downloads.
@@ -56,7 +58,7 @@ func (s *Store) StageContent(ctx context.Context, data *io.SectionReader, fileSi
 			return nil, fmt.Errorf("%w: the file has %d bytes, and the quota is %d", engine.ErrQuotaExceeded, fileSize, quota)
 		}
 	}
-	err = engine.RepeatWhileUnavailable(ctx, s.Timeout, func() (err error) {
+	err = s.UploadLimit.runUpload(ctx, data.Size(), s.Timeout, func() (err error) {
 		body, err = s.Handle.BeginCall().StageBody(ctx, s.Allocation, io.NewSectionReader(data, 0, data.Size()))
 		return err
 	})

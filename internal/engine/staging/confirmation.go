@@ -106,7 +106,7 @@ func (c *confirmation) checkContent() {
 	c.cancelCheck = ConfirmAllGroups(c.write.env, c.request, func(epoch cluster.Epoch, err error) {
 		c.events.Run(func() {
 			if !errors.Is(err, coordinator.ErrContentIncomplete) {
-				c.endConfirmation(epoch, err)
+				c.endConfirmation(epoch, c.convertExpiredStore(err))
 				return
 			}
 			c.startLookups()

@@ -35,7 +35,7 @@ func (c *confirmation) storeRemoteBlobs(proceed func()) {
 	}
 	finishStore := func(location cluster.AllocationID, err error) {
 		switch pendingCount--; {
-		case errors.Is(err, wire.ErrNoSpace), errors.Is(err, wire.ErrPermission):
+		case errors.Is(err, wire.ErrNoSpace), errors.Is(err, wire.ErrPermission), errors.Is(err, StatusError(history.StatusBlobAborted)):
 			c.endConfirmation(0, err)
 		case err != nil:
 			// The owner has not seen the write, so its outcome is known. The text alone is kept, because the error must have one class.
@@ -53,6 +53,15 @@ func (c *confirmation) storeRemoteBlobs(proceed func()) {
 			c.events.Run(func() { finishStore(store.Allocation, getResultError(result, err)) })
 		})
 	}
+}
+
+// convertExpiredStore gives a store whose fragments are gone the result that it would have, so that the writer can stage them again.
+// Unlike the owner's members, those of a data allocation do not count an aborted blob as held, so the store is never evaluated.
+func (c *confirmation) convertExpiredStore(err error) error {
+	if errors.Is(err, coordinator.ErrStripeAbsent) && c.operation.Changes[0].Kind == history.ChangeStoreBlobs {
+		return StatusError(history.StatusBlobAborted)
+	}
+	return err
 }
 
 // makeStores returns one write for each location of blobs.

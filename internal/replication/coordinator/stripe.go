@@ -227,5 +227,11 @@ func (f *stripeFetch) handleTimer() {
 	default:
 		action := fmt.Sprintf("stripe %d of blob %v", f.request.Stripe, f.request.Blob)
 		f.err = f.errors.MakeQuorumError(f.group, action, cluster.DataCount, f.present)
+		if f.errors.FindFailed(kv.ErrFragmentAbsent).Count() >= cluster.WriteQuorum {
+			f.err = fmt.Errorf("%w: %w", f.err, ErrStripeAbsent)
+		}
 	}
 }
+
+// ErrStripeAbsent accompanies the wire.ErrUnavailable of a stripe of which a write quorum has answered that it has no fragment.
+var ErrStripeAbsent = errors.New("the stripe is not stored")

@@ -1,0 +1,18 @@
+# A mount's memory grew with its concurrent saves
+
+Found by an independent test of the limits, by a model.
+
+**How it showed.** `stress_concurrent_saves_exceed_mount_memory`: 500 concurrent closes of 2 MiB took 1.2 to 2.0 GiB.
+
+**Cause.** Each upload started at once, with 4 MiB of buffers for each stripe in transit.
+
+**Fix.** The uploads to one allocation share 48 stripes, of which one file uses at most 24. The script now takes 585 MiB.
+The wait counts towards `--timeout` only while the earlier uploads find no quorum. So overload fails no save, and the timeouts of an outage do not add up.
+
+**Rejected.** With one limit for the whole mount, an unavailable allocation would block the saves in the others.
+
+**Test.** `TestUploadsWaitBeyondTheirTimeoutWhileOthersSucceed` and `TestTimeoutsOfWaitingUploadsDoNotAddUp` cover the limit. Only the script has measured a mount's memory.
+
+**Cost.** At most 48 files above 256 KiB are uploaded at once, which can lower the throughput of more writers on a distant link.
+
+**Left.** The same test saw 1.8 GiB with 500 concurrent readers. A like limit on fetches would let the reads of an unavailable file block those of others.
