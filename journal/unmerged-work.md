@@ -54,7 +54,5 @@ The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 
 | A lost file's timeout did not restart; a full member could not store a deleted allocation's last records; an unsealed pack was logged as damaged | Each showed. Fixed: [timeout](bugs/lost-file-timeout.md#a-file-that-is-lost-again), [records](bugs/bulk-deletion-fills-filesystem.md#the-last-records-of-a-deleted-allocation), [pack](bugs/unsealed-pack-logged-as-damaged.md) |
 | Nearly full members stall deletions | It showed. They no longer [block](bugs/recovery-forced-refused-deletion.md), but a deletion that does not fit is still refused |
 | A data group needs the controllers for an unknown key | It showed. It is the [known issue](../README.md#known-issues) of first lookups without controllers, and [docs/spreading.md](../docs/spreading.md) states it. A data group has no catalog entry with the grants, so a fix needs a new way to delegate access |
+| On a mount: a `chmod` made an overlapping open stale; a cached read under a lock conflicted; disjoint locked ranges conflict; a direct read misses appends | The first two are fixed, the third is a known issue, and the last was only read: [the outcomes](bugs/mount-leads.md) |
 | Bugs of the mirror, roles, the audit log, pins, relocation, gaps and the purge | Main lacks those features |
-
-These have **not been checked on main** yet. Most have a `TestKnownBug` test or a paragraph in that commit:
-

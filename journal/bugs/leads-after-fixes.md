@@ -5,4 +5,13 @@ The authors and testers of the fixes to the format 3 release, all models, report
 | Area | Case |
 |---|---|
 | Mount | Hundreds of concurrent readers [exceed the limits on memory](stress-concurrent-saves-exceed-mount-memory.md) |
-| Controllers | With over three nodes down, a revocation applies but reports an unknown outcome, in a cluster of any size. That is the normal state of 600 nodes |
+| Mount | SQLite twice reported "database disk image is malformed" during faults, although each final integrity check passed |
+| Mount | An unlock publishes each file that the process began under that lock, also an unrelated, half-written one. An upload that times out stops a busy log until it is opened again |
+| Mount | Reads through a directory that another mount swaps several times a second can get `ESTALE`. An editor that closes a duplicate descriptor counts as a shell's redirection |
+| Mount | `mount_small_file_etag_is_no_md5` failed once after its fix, on an overloaded machine |
+| Controllers | Below 20 nodes, a revocation with four nodes down applies, but reports an unknown outcome |
+| Controllers | `CreateAllocation` took 9 s to end without a quorum |
+| Writes | With four or five frozen disks and contending writers, refusals took up to 19 s. After 40 queued appenders were killed, other appends took up to 11 s |
+| Writes | An append behind a mount's continuous range saves is refused after 20 s |
+| Pruning | The earlier versions of a lost file are not protected if one Go batch both writes and renames it, or if its rename expires before cluster version 4 |
+| Upgrade | During a recovery of the controllers, a node of the format 3 release changes its index before it exits for the cluster version |
