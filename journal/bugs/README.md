@@ -367,3 +367,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An append starved behind a faster editor](append-starved-behind-editor.md)
 - [A download failed on a slow link](stripe-timed-out-on-slow-link.md)
 - [A distant gateway made a node without a slot seem unreachable](distant-gateway-blamed-spare-node.md)
+- Open: [Vim opens a file within 1 s of a listing and of another machine's save: it warns that the file has changed, and `vim -es` saves nothing](open-mount-stale-stat-stops-vim-save.md)
