@@ -36,7 +36,9 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"second-type": testPutGivesNoNameASecondType, "no-marker": testUploadRestoresNoDirectoryWithoutMarker,
 		"repeated-upload": testRepeatedUploadRestoresNoDeletedFile, "repeated-atomic": testRepeatedAtomicUploadRestoresNoDeletedFile,
 		"equal-md5": testEqualMD5IsNoEvidenceOfEqualContent, "merged-copies": testEditBeforeTheFetchOfAMergedCopyIsAConflict,
-		"pruned-copy": testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
+		"merged-later-edit": testEditAfterTheFetchOfAMergedCopyIsAConflict, "merged-then-fetched": testMergeDoubtsNoEditAfterTheNextCommand,
+		"restored-over": testBackupOverItsWorkingCopyIsNoMerge,
+		"pruned-copy":   testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
 		"interrupted": testInterruptionEndsTheUploadOfOneFile,
 	} {
 		t.Run(name, func(t *testing.T) {

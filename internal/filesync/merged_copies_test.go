@@ -1,18 +1,16 @@
 package filesync
 
 import (
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/filesync/plan"
 	"github.com/picoleta/ostraka/internal/filesync/record"
-	"github.com/picoleta/ostraka/internal/testing/clienttest"
-	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // mergeCopies returns a copy of the working copy with an edit at editTime. As after rsync --update, it also has
@@ -22,8 +20,7 @@ func (f *treeFixture) mergeCopies(editTime time.Time) *treeFixture {
 	f.transferTree(plan.Policy{}, nil)
 	colleague, copied := &treeFixture{f.T, f.allocation, f.TempDir()}, &treeFixture{f.T, f.allocation, f.TempDir()}
 	saveScene := func(saver *treeFixture, content string, modTime time.Time) {
-		require.NoError(f, exec.Command("cp", "-a", f.directory+"/.", saver.directory).Run())
-		saver.writeFiles(content, "scene")
+		f.copyTo(saver.directory).writeFiles(content, "scene")
 		require.NoError(f, os.Chtimes(filepath.Join(saver.directory, "scene"), modTime, modTime))
 	}
 	saveScene(copied, "edit", editTime)
@@ -39,11 +36,48 @@ func testEditBeforeTheFetchOfAMergedCopyIsAConflict(f *treeFixture) {
 	f.requireStored("scene", "colleague's")
 }
 
-// The files equal those of a whole copy that was made after the fetch, and then edited.
-func TestKnownBugEditAfterTheFetchOfAMergedCopyReplacesASave(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{Controllers: 1})
-	f := &treeFixture{t, clienttest.NewFixture(t, cluster, "film").Allocation, t.TempDir()}
-	require.Zero(t, f.mergeCopies(time.Now().Add(time.Hour)).transferTree(plan.Policy{IsUpload: true}, nil), "the bug no longer shows")
+// Only the markers tell these files from those of a whole copy that was made after the fetch, and then edited.
+func testEditAfterTheFetchOfAMergedCopyIsAConflict(f *treeFixture) {
+	merged := f.mergeCopies(time.Now().Add(time.Hour))
+	// The first command resolves the merge, and has the file outside its scope.
+	merged.writeFiles("new", "other")
+	_, err := Put(f.Context(), f.allocation, merged.directory+"/other", "tree/other", PutOptions{
+		Options:   Options{Progress: f.makeOptions(plan.Policy{}, nil).Progress},
+		BeginFile: func(io.Reader, bool) func() { return func() {} },
+		BeginTree: f.Context, StartedAt: time.Now(),
+	})
+	require.NoError(f, err)
+	for range 2 {
+		require.Equal(f, 1, merged.transferTree(plan.Policy{IsUpload: true}, nil))
+		f.requireStored("scene", "colleague's")
+	}
+}
+
+func (f *treeFixture) copyTo(directory string) *treeFixture {
+	require.NoError(f, exec.Command("cp", "-a", f.directory+"/.", directory).Run())
+	return &treeFixture{f.T, f.allocation, directory}
+}
+
+func testMergeDoubtsNoEditAfterTheNextCommand(f *treeFixture) {
+	f.storeFiles("original", "scene")
+	f.transferTree(plan.Policy{}, nil)
+	copied := f.copyTo(f.TempDir())
+	f.writeFiles("first edit", "scene")
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, nil))
+	require.Zero(f, f.copyTo(copied.directory).transferTree(plan.Policy{}, nil))
+	copied.writeFiles("second edit", "scene")
+	require.Zero(f, copied.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "second edit")
+}
+
+func testBackupOverItsWorkingCopyIsNoMerge(f *treeFixture) {
+	f.storeFiles("original", "scene", "other")
+	f.transferTree(plan.Policy{}, nil)
+	backup := f.copyTo(f.TempDir())
+	f.writeFiles("edit", "other")
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, nil))
+	backup.copyTo(f.directory).writeFiles("edit", "scene")
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, nil))
 	f.requireStored("scene", "edit")
-	t.Skip("known bug: the record of one copy does not describe an edit in the other")
+	f.requireStored("other", "edit")
 }

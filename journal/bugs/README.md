@@ -368,3 +368,5 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A download failed on a slow link](stripe-timed-out-on-slow-link.md)
 - [A distant gateway made a node without a slot seem unreachable](distant-gateway-blamed-spare-node.md)
 - Open: [Vim opens a file within 1 s of a listing and of another machine's save: it warns that the file has changed, and `vim -es` saves nothing](open-mount-stale-stat-stops-vim-save.md)
+- [`put -r` from two merged working copies replaces a colleague's save](merged-working-copies.md)
+- [`get` replaces a file whose writer the kernel does not show](open-invisible-writer.md)

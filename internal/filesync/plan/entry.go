@@ -36,6 +36,8 @@ const (
 	InBackup
 	// Interrupted means that a command may have transferred the file without recording the result.
 	Interrupted
+	// Merged means that another copy of the working copy was merged into this one, so the file may be an edit of an earlier Base.
+	Merged
 )
 
 // Intent is saved before a transfer begins, and removed with its result. The zero value means none.

@@ -231,6 +231,11 @@ func (r *Record) handleCreationError(s *store, err error) error {
 func (r *Record) loadStore(s *store) error {
 	s.identity = s.readIdentity()
 	if s.exists && s.legacy == nil {
+		if s.lock != nil {
+			if err := s.resolveMerge(); err != nil {
+				return err
+			}
+		}
 		return s.loadValues(r.scope)
 	}
 	if s.legacy != nil && (s.exists || r.options.Mode != UseExisting) {

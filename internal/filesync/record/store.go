@@ -97,6 +97,10 @@ func (s *store) copyAccess() {
 		for _, name := range []string{"", lockName, databaseName, ignoreName, trashName} {
 			localfs.CopyAccess(getStorePath(s.directory, name), template)
 		}
+		markers, _ := s.listMarkers() // Another account must be able to copy them.
+		for _, m := range markers {
+			localfs.CopyAccess(m.path, template)
+		}
 	}
 }
 
@@ -159,11 +163,18 @@ func (s *store) loadValues(scope string) error {
 		if bucket == nil {
 			return errReplaced
 		}
+		markers, err := s.listMarkers()
+		if err != nil {
+			return err
+		}
 		for name, encoded := range scanPrefix(bucket.Cursor(), scope[min(len(s.directory), len(scope)):]) {
 			if key := s.directory + name; isWithin(key, scope) {
 				s.values[key] = new(value)
 				if err := codec.Decode(encoded, s.values[key]); err != nil {
 					return fmt.Errorf("key %q: %w", name, err)
+				}
+				if isMerged(markers, bucket.Tx().ID()) { // A command without the lock has not resolved it.
+					s.values[key].markMerged()
 				}
 			}
 		}
@@ -201,7 +212,7 @@ func (s *store) saveUpdates(updates map[string][]byte) error {
 		if err != nil {
 			return err
 		}
-		return writeValues(bucket, updates)
+		return errors.Join(s.renewMarker(transaction), writeValues(bucket, updates))
 	}))
 }
 
@@ -217,8 +228,11 @@ func (s *store) deleteBucket() error {
 	var otherBucket []byte
 	err := runTransaction(getStorePath(s.directory, databaseName), true, func(transaction *bbolt.Tx) error {
 		err := transaction.DeleteBucket(s.bucket)
-		otherBucket, _ = transaction.Cursor().First()
-		return err
+		if otherBucket, _ = transaction.Cursor().First(); err != nil || otherBucket != nil {
+			return err
+		}
+		markers, err := s.listMarkers()
+		return errors.Join(err, removeMarkers(markers))
 	})
 	for _, name := range []string{trashName, databaseName, lockName, ignoreName, ""} {
 		if err != nil || otherBucket != nil {
