@@ -14,4 +14,5 @@ A consumer stored version 3. The allocation was deleted, created again, and got 
 | Option | Why not |
 |---|---|
 | Refuse each version that a predecessor of the name has had | The consumer lists the files again, gets such a version, and is refused again. Programs of the format 3 release would stop working on a reused name. |
+| Refuse each bare version on a reused name, which the catalog's `PredecessorSerial` shows | The released manual promises that a line's version resumes exactly, or fails only after a prune. The refusal would break that at every resumption on such a name, where the bug breaks it once. |
 | Start the new history above its predecessor's last version | Nobody knows that of a lost allocation, and a client of the format 3 release may coordinate the first batch, at version 1. Catch-up, lineage and pruning also take version 0 for the empty history. It would be a format of its own. |
