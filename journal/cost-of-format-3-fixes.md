@@ -20,3 +20,12 @@ DURATION=5 WARM_UP=1 KILLED_COUNT=1 scripts/bench-ostraka.sh studio put-4k
 
 The host withheld up to 18% of the CPU time in the first runs, and up to 4% in the third. So the healthy figures show no difference beyond the noise.
 With a node down, each small save takes a second round, and its throughput and CPU time are outside the release's range. The mount was not measured here.
+
+## With format 4
+
+The same method, with a80a3508, which also has format 4. No run had an error or a wrong answer.
+
+| Workload | ddfcc8e | a80a3508 | Ratio of medians |
+|---|---|---|---|
+| Studio mix, op/s | 30,333; 30,248; 28,420 | 28,126; 29,208; 27,646 | 0.93 |
+| PUT 4 KiB, op/s | 14,000; 14,595; 14,691 | 13,142; 11,219; 12,451 | 0.85 |
