@@ -1,17 +1,14 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -69,9 +66,11 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 	// lastCause describes the last failed attempt. A follower's referral to the leader replaces no earlier cause,
 	// and the leader's own reason for an unknown outcome prevails over any other.
 	lastCause, isCauseFromLeader := "", false
+	attempts := attemptSet[Request, Reply]{transport: t, endpoint: endpoint, body: body, running: map[string]*attempt[Reply]{}}
+	defer attempts.cancelAll()
 	for attemptCount := 1; ; attemptCount++ {
-		address, reply := t.preferred.Load(), new(Reply)
-		mayBeApplied, err := t.post(ctx, "https://"+*address+PathPrefix+endpoint.Path, attemptTimeout+endpoint.Wait, body, reply)
+		address := t.preferred.Load()
+		reply, mayBeApplied, err := attempts.waitForReply(ctx, *address)
 		if err == nil {
 			return reply, nil
 		}
@@ -156,48 +155,6 @@ func (t *transport) failOver(failed *string, refusal *Error) {
 		next = refusal.Leader
 	}
 	t.preferred.CompareAndSwap(failed, &next)
-}
-
-// post makes one attempt. With an error, mayBeApplied says whether the controller may have executed the request.
-func (t *transport) post(ctx context.Context, url string, timeout time.Duration, body []byte, reply any) (mayBeApplied bool, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	defer timer.Stop()
-	var isConnected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
-		return false, NewError(ErrInvalidArgument, "%v", err)
-	}
-	SetBuildHeader(request.Header)
-	if position := t.position.Load(); position != nil {
-		request.Header.Set(PositionHeader, *position)
-	}
-	response, err := t.client.Do(request)
-	if err != nil {
-		return isConnected.Load(), err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode == http.StatusOK {
-		return true, json.NewDecoder(progressReader{response.Body, timer}).Decode(reply)
-	}
-	var refusal Error
-	if err := json.NewDecoder(response.Body).Decode(&refusal); err != nil {
-		return true, fmt.Errorf("decode response with status %d: %w", response.StatusCode, err)
-	}
-	return refusal.Code == ErrOutcomeUnknown, &refusal
-}
-
-// progressReader restarts the timeout of an attempt with each read, so that a large reply can cross a slow link.
-type progressReader struct {
-	io.Reader
-	timer *time.Timer
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(attemptTimeout)
-	return r.Reader.Read(buffer)
 }
 
 func isRetryable(err error) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,4 +74,29 @@ func TestReferralDoesNotHideTheLeadersRefusal(t *testing.T) {
 		assert.NoError(t, json.NewEncoder(w).Encode(refusal))
 	})
 	require.ErrorContains(t, send(t.Context(), controller, StartScrubEndpoint, &Empty{}), "node has an empty disk")
+}
+
+// Each request takes longer than attemptTimeout, as on a leader with a burst of requests or a slow disk.
+func TestSlowWriteIsAwaitedAndNotRepeated(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	isReferred := make(chan struct{})
+	leader := connectToHandler(t, func(w http.ResponseWriter) {
+		if requestCount.Add(1) == 1 {
+			<-isReferred
+		}
+		fmt.Fprint(w, "{}")
+	})
+	reportReferral := sync.OnceFunc(func() { close(isReferred) })
+	defer reportReferral()
+	follower := connectToHandler(t, func(w http.ResponseWriter) {
+		reportReferral()
+		w.WriteHeader(http.StatusServiceUnavailable)
+		assert.NoError(t, json.NewEncoder(w).Encode(&Error{Code: ErrUnavailable, Leader: leader.addresses[0]}))
+	})
+	// All servers of httptest have one certificate.
+	controllers := &transport{addresses: []string{leader.addresses[0], follower.addresses[0]}, client: leader.client}
+	controllers.preferred.Store(&controllers.addresses[0])
+	require.NoError(t, send(t.Context(), controllers, StartScrubEndpoint, &Empty{}))
+	require.EqualValues(t, 1, requestCount.Load())
 }
