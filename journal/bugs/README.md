@@ -370,3 +370,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [Vim opens a file within 1 s of a listing and of another machine's save: it warns that the file has changed, and `vim -es` saves nothing](open-mount-stale-stat-stops-vim-save.md)
 - [`put -r` from two merged working copies replaces a colleague's save](merged-working-copies.md)
 - [`get` replaces a file whose writer the kernel does not show](open-invisible-writer.md)
+- [A write that took the controllers over 2 s never ended](slow-controller-write-restarted.md)

@@ -21,6 +21,3 @@ A change that merges attributes needs format 4, which clients must read one rele
 
 **Cost.** Appends to one file are serial, so near writers wait for the round trips of a distant one. A writer that dies in the queue delays the others by 2 s.
 Each append has two more small changes in its operation. The appends of earlier releases ignore the queue.
-
-**Open.** `mount_small_file_etag_is_no_md5`: members derive the ETag of a range write, so an MD5 needs format 4 too. Storing each file of up to 256 KiB whole would break the promise that a save uploads only
-what changed: a log that grows to that size in lines of 100 bytes would retain 340 MB instead of 5 MB.

@@ -8,7 +8,6 @@ The authors and testers of the fixes to the format 3 release, all models, report
 | Mount | SQLite twice reported "database disk image is malformed" during faults, although each final integrity check passed |
 | Mount | An unlock publishes each file that the process began under that lock, also an unrelated, half-written one. An upload that times out stops a busy log until it is opened again |
 | Mount | Reads through a directory that another mount swaps several times a second can get `ESTALE`. An editor that closes a duplicate descriptor counts as a shell's redirection |
-| Mount | `mount_small_file_etag_is_no_md5` failed once after its fix, on an overloaded machine |
 | Controllers | Below 20 nodes, a revocation with four nodes down applies, but reports an unknown outcome |
 | Controllers | `CreateAllocation` took 9 s to end without a quorum |
 | Writes | With four or five frozen disks and contending writers, refusals took up to 19 s. After 40 queued appenders were killed, other appends took up to 11 s |

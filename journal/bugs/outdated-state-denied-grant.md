@@ -9,4 +9,7 @@ Giving a grant the recorders of a revocation would have made it fail in small cl
 
 **Test.** `TestOutdatedNodesDenyNoAcknowledgedGrant`.
 
+**The script** no longer finishes its setup, because the controllers now wait for more than those six nodes, and its gateway for the controllers. That is a refusal, which the promise allows.
+A copy reads after the start of each further node. The CLI exited with 4 up to 11 nodes, the gateway started at 8 and answered 503, and both read the file from 12. Neither denied the grant.
+
 **Cost.** While the controllers wait for nodes, a request without a grant gets 503 instead of 403.

@@ -21,7 +21,7 @@ Without evidence nothing is applied. The request succeeds if the key is as it as
 The answer was at first recorded after it was sent. nginx had sometimes closed the connection by then, so it counted as lost, and about 1 in 100 copies by forked jobs got 500
 (`s3_forked_pyarrow_copy_fails_behind_nginx`, found by an independent test). It is now recorded before. `TestS3/closing-proxy` samples that race.
 
-**Tests.** `TestS3/ambiguous-result` and `TestS3/copied-attempt`. The script now ends with an error of pyarrow, and the colleague's save stays.
+**Tests.** `TestS3/ambiguous-result` and `TestS3/copied-attempt`. The script now ends with an error of pyarrow, which it takes for a failed setup. A copy that accepts "outcome unknown", and no other error, passes: the colleague's save stays.
 
 **Cost.** After a lost response, that SDK reports an error instead of the recorded result if someone has changed the key or the copy's source since. So does a forked process whose first attempt fails,
 or whose ID was first used within the last 2 s, at a gateway that is gone.

@@ -15,4 +15,7 @@ Status: current
 
 **Tests.** `TestRulesOfFormat4/small-append`, and the mutant `range-write-ignores-md5`.
 
+**A later failure.** The script failed once more, on an overloaded machine, in a run of 43 scripts that ended 7 minutes after [a new cluster stopped keeping version 3 for 3 s](../format-4.md#cost). That run's binary is gone.
+The commit before that change fails 5 of 5 runs with the same symptom, and the present code passed 5 of 5, at load averages above 100. Until the cluster version is 4, the ETag keeps the form `hex-1`, which claims no MD5.
+
 **Cost.** Such a save reads the unchanged ranges unless they are cached: up to 256 KiB in about 64 extents. The saves of an earlier client keep the form `hex-1`.
