@@ -12,5 +12,4 @@ The authors and testers of the fixes to the format 3 release, all models, report
 | Controllers | `CreateAllocation` took 9 s to end without a quorum |
 | Writes | With four or five frozen disks and contending writers, refusals took up to 19 s. After 40 queued appenders were killed, other appends took up to 11 s |
 | Writes | An append behind a mount's continuous range saves is refused after 20 s |
-| Pruning | The earlier versions of a lost file are not protected if one Go batch both writes and renames it, or if its rename expires before cluster version 4 |
 | Upgrade | During a recovery of the controllers, a node of the format 3 release changes its index before it exits for the cluster version |

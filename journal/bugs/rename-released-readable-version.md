@@ -25,10 +25,17 @@ It also kept only directly overwritten versions, which missed an editor that sav
 | Keep every expired file, and let the collector release those of deleted paths | Each deletion would first take space on full members. |
 | Refuse the rename of a lost file | It costs each rename a confirmation, and the loss can follow the rename. |
 
-**What remains.** Until the cluster version is 4, a rename that expires counts as a deletion, as in the format 3 release. A version that only a deleted snapshot has kept is released if the rename has already expired.
-A file that one Go batch both writes and renames is never stored at its source, so it protects nothing there.
+**Two gaps of that fix,** which its author reported:
 
-**Tests.** Those of `internal/node/gc/moved_files_test.go`, and the mutants `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
+- A file that one Go batch both writes and renames is never stored at its source, so no moved file existed. The file that it replaced now carries its extents in a tagged field, and stands for it.
+  Those extents hold no references, so the usage and the repair are unchanged. Deriving them from the batch's record fails for a batch that renames one path twice.
+- Before format 4, a rename that expired counted as a deletion. A prune that must keep replaced files now waits there while any rename is above the horizon, and has the condition that no write followed that search.
+  If the cluster version is 4 and nobody writes, the collector upgrades the allocation with an empty prune.
+
+**What remains.** A member that still runs the format 3 release prunes by that release's rule, and a batch of format 3 records no such extents. A version that only a deleted snapshot has kept is released if the rename has already expired.
+
+**Tests.** Those of `moved_files_test.go` and `early_renames_test.go` in `internal/node/gc`, and the mutants `batch-moves-unrecorded-file`, `format-3-prunes-rename`, `rename-overtakes-prune`, `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
 
 **Cost.** In a spread allocation, or with fewer than 8 complete members, a prune makes one range scan for each file of a path that no longer exists. With three members down, the overwritten versions of a renamed file stay, like those of any other, and so do the files that passed through the same temporary name before it.
 A copy or a snapshot of a lost file keeps them too, and so does its deletion until that expires. A pass that reads all references delays the next by 0.1 ms for each file.
+Until the cluster version is 4, an allocation that is spread, has a lost file, or has fewer than 8 complete members is not pruned while it has a rename or is written without a pause. The status names that wait.

@@ -14,6 +14,15 @@ var _ = registerMutants([]mutant{
 	{"prune-releases-moved-file", renamedLostFileTest, []edit{
 		{"replication/history/moved_files.go", "return a.keepMovedFile(path, version)", "return false"},
 	}},
+	{"batch-moves-unrecorded-file", "internal/node/gc.TestDeletionOfAFileThatOneBatchWroteAndRenamedReleasesItsEarlierVersion", []edit{
+		{"replication/history/apply_files.go", "a.recordMovedExtents(file.path, file.current)", ""},
+	}},
+	{"format-3-prunes-rename", "internal/node/gc.TestFormat3PrunesARenameOnceEightMembersAreComplete", []edit{
+		{"node/gc/early_renames.go", " && !history.HasRename(snapshot, allocation, t.renameCursor)", ""},
+	}},
+	{"rename-overtakes-prune", "internal/node/gc.TestRenameThatOvertakesAPruneOfFormat3ReleasesNoEarlierVersion", []edit{
+		{"node/gc/collector.go", " Conditions: conditions,", ""},
+	}},
 	{"moved-files-keep-each-other", "internal/node/gc.TestDeletionReleasesEachFormerPathOfALostFile", []edit{
 		{"node/gc/moved_files.go", "moved[user].IsMoved", "user == run.path"},
 	}},

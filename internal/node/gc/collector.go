@@ -9,6 +9,7 @@ package gc
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -202,16 +203,20 @@ func (c *Collector) openSnapshot(allocation cluster.AllocationID) (snapshot kv.S
 	return snapshot, state
 }
 
+var errConditionFailed = errors.New("condition of the operation has failed")
+
 // submitChanges commits changes as one operation, and calls done with its version.
 func (c *Collector) submitChanges(
-	allocation cluster.AllocationID, knownVersion uint64, changes []history.Change, done func(uint64, error),
+	allocation cluster.AllocationID, knownVersion uint64, changes []history.Change, done func(uint64, error), conditions ...history.Condition,
 ) {
-	operation := history.Operation{KnownVersion: knownVersion, Author: Author, Changes: changes}
+	operation := history.Operation{KnownVersion: knownVersion, Author: Author, Conditions: conditions, Changes: changes}
 	if changes[0].Kind == history.ChangePrune {
 		operation.MarkExpiry(knownVersion)
 	}
 	c.Submit(allocation, operation, func(result history.Result, err error) {
-		if err == nil && result.Status != history.StatusOK {
+		if err == nil && result.Status == history.StatusConditionFailed {
+			err = errConditionFailed
+		} else if err == nil && result.Status != history.StatusOK {
 			err = fmt.Errorf("operation has the status %v", result.Status)
 		}
 		if err != nil {

@@ -221,3 +221,44 @@ func TestLaterLossOfARenamedFileHasItsOwnTimeout(t *testing.T) {
 	f.requireEarlierContent("draft", version, "old")
 	f.requireFragmentCount(3*time.Minute, 2)
 }
+
+// putAndRenameFile applies both changes in one operation.
+func (f *fixture) putAndRenameFile(source, target string) {
+	submission := f.client.MakePut(source, "new")
+	rename := history.Change{Kind: history.ChangeRename, Source: source, Path: target}
+	submission.Operation.Changes = append(submission.Operation.Changes, rename)
+	f.client.RequireApplied(submission)
+}
+
+func TestLostFileThatOneBatchWritesAndRenamesKeepsItsEarlierVersions(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"one prune": 0, "two prunes": 50 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, time.Hour)
+			f.client.Put("draft", "first")
+			version := f.getState().Head.Version
+			f.client.Put("draft", "second")
+			f.Clock.Advance(delay)
+			f.putAndRenameFile("draft", "final")
+			f.loseFile("final")
+			for _, duration := range []time.Duration{30 * time.Minute, 2 * time.Hour} {
+				f.requireFragmentCount(duration, 3)
+				f.requireEarlierContent("draft", version, "first")
+				f.requireEarlierContent("draft", version+1, "second")
+			}
+			f.applyChange(history.Change{Kind: history.ChangeRestore, Path: "draft", Version: version + 1})
+			f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
+			f.requireFragmentCount(2*time.Hour, 1)
+			require.Zero(t, f.getState().KeptFileCount)
+		})
+	}
+}
+
+func TestDeletionOfAFileThatOneBatchWroteAndRenamedReleasesItsEarlierVersion(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("draft", "old")
+	f.putAndRenameFile("draft", "final")
+	f.loseFile("final")
+	f.requireFragmentCount(5*time.Minute, 2)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
+	f.requireFragmentCount(2*time.Minute, 0)
+}

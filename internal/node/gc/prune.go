@@ -2,6 +2,7 @@ package gc
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -71,6 +72,9 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 	if p := t.permitted; p != nil && !t.state.IsPrunedTo(min(t.target, p.change.Version)) && c.getUptime()-p.uptime < permissionTimeout {
 		change := p.change
 		change.Version = min(t.target, change.Version)
+		if change.Prune.KeepsReplaced && t.state.Format < history.CurrentFormat {
+			return func() { c.submitUnlessRenamed(allocation, t, head, change, done) }
+		}
 		return func() { c.submitPrune(allocation, t, head, change, done) }
 	}
 	request := &wire.CheckPrune{Allocation: allocation, Epoch: group.Epoch, Version: t.target}
@@ -90,9 +94,15 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 	}
 }
 
-func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, head uint64, change history.Change, done func(error)) {
+func (c *Collector) submitPrune(
+	allocation cluster.AllocationID, t *tracker, head uint64, change history.Change, done func(error), conditions ...history.Condition,
+) {
 	change.Kind, change.WorkLimit = history.ChangePrune, pruneWorkLimit
 	c.submitChanges(allocation, head, []history.Change{change}, func(version uint64, err error) {
+		if errors.Is(err, errConditionFailed) {
+			done(fmt.Errorf("%w: a write preceded the prune", errRenameNeedsFormat))
+			return
+		}
 		if err != nil {
 			// The members refuse a prune together with an undecided change of the retention, and each attempt postpones their own recovery.
 			c.repairer.ResolveTail(allocation, func(error) { done(err) })
@@ -107,7 +117,7 @@ func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, hea
 		}
 		c.mutex.Unlock()
 		done(nil)
-	})
+	}, conditions...)
 }
 
 // checkMembers calls done with the replies of the members that have a usable replica, or with the reason for which no prune may run.

@@ -48,6 +48,8 @@ type tracker struct {
 	incoming observation
 	// awaitedVersion is that of the last prune, until this member has committed it.
 	awaitedVersion uint64
+	// renameCursor is the first version above the horizon that may have a rename. Only the prune task uses it, before format 4.
+	renameCursor uint64
 }
 
 // trackState records the age of a new version, and schedules what becomes due.

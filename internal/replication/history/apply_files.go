@@ -161,6 +161,7 @@ func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix
 			return StatusInvalidPath
 		}
 		a.retainExtents(file.current.Extents)
+		a.recordMovedExtents(file.path, file.current)
 		if status := a.checkWork(); status != StatusOK {
 			return status
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
@@ -190,16 +191,17 @@ type File struct {
 
 // Code implements codec.Value.
 func (f *File) Code(c *codec.Codec) {
-	f.codeHeader(c)
+	f.codeHeader(c, nil)
 	codec.Slice(c, &f.Extents, (*Extent).Code)
 }
 
-func (f *File) codeHeader(c *codec.Codec) {
-	f.codeSummary(c)
+func (f *File) codeHeader(c *codec.Codec, movedExtents *[]Extent) {
+	f.codeSummary(c, movedExtents)
 	codec.Slice(c, &f.Attributes, (*Attribute).Code)
 }
 
-func (f *File) codeSummary(c *codec.Codec) {
+// codeSummary omits or skips oldFile.movedExtents if movedExtents is nil.
+func (f *File) codeSummary(c *codec.Codec, movedExtents *[]Extent) {
 	codec.Uint(c, &f.Version)
 	codec.Int(c, &f.Time)
 	// Most files have their first content and path, so the ID and the content time are relative to those defaults.
@@ -213,6 +215,7 @@ func (f *File) codeSummary(c *codec.Codec) {
 	fields.CodeField(3, f.ContentVersion != 0 && timeOffset != 0, func() { codec.Int(c, &timeOffset) })
 	fields.CodeField(4, f.Digest.IsSet(), func() { c.Array(f.Digest[:]) })
 	fields.CodeUint(8, &f.appendBase)
+	fields.CodeField(9, movedExtents != nil, func() { codec.Slice(c, cmp.Or(movedExtents, new([]Extent)), (*Extent).Code) })
 	fields.End()
 	if c.IsDecoding() {
 		if f.ID = f.ContentVersion ^ idDifference; f.ContentVersion != 0 {

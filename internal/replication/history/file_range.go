@@ -28,7 +28,7 @@ func decodeFileHeader(data []byte) *File { return fileRange{}.decodeFile(data) }
 
 // Code implements codec.Value, for decoding only.
 func (r *fileRange) Code(c *codec.Codec) {
-	r.codeHeader(c)
+	r.codeHeader(c, nil)
 	var count uint64
 	codec.Uint(c, &count)
 	for isWhole := r.keepsInlineBlob && count == 1; count > 0 && (r.length > 0 || isWhole); count-- {

@@ -133,7 +133,7 @@ func (s *fileSummary) decodeFile(data []byte) *File {
 
 // Code implements codec.Value, for decoding only.
 func (s *fileSummary) Code(c *codec.Codec) {
-	s.codeSummary(c)
+	s.codeSummary(c, nil)
 	c.SkipRemainder()
 }
 

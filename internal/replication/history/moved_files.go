@@ -1,7 +1,10 @@
 package history
 
 import (
+	"slices"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
@@ -13,6 +16,40 @@ var movedValue = []byte{1}
 
 // maxScannedOldFiles bounds the search for a path's last file. With more, the collector decides.
 const maxScannedOldFiles = 16
+
+// oldFile is a superseded file with a field that only pruning reads. Decoding it as a File drops that field.
+type oldFile struct {
+	File
+	// movedExtents are those of the file that replaced this one, if the same batch renamed it. They hold no references.
+	movedExtents []Extent
+}
+
+// Code implements codec.Value.
+func (f *oldFile) Code(c *codec.Codec) {
+	f.codeHeader(c, &f.movedExtents)
+	codec.Slice(c, &f.Extents, (*Extent).Code)
+}
+
+// decodeOldFile returns the zero value for an absent value.
+func decodeOldFile(data []byte) *oldFile {
+	old := new(oldFile)
+	if data != nil {
+		decodeStored(data, old)
+	}
+	return old
+}
+
+// recordMovedExtents precedes the rename of file. If this batch wrote it, it is never stored at path, so its predecessor stands for it.
+func (a *applier) recordMovedExtents(path string, file *File) {
+	if file.Version != a.version || len(file.Extents) == 0 || !a.hasFormat(4) {
+		return
+	}
+	key := a.keys.makeOldFileKey(path, a.version)
+	if old := decodeOldFile(a.getValue(key)); old.Version != 0 && !slices.Equal(old.Extents, file.Extents) {
+		old.movedExtents = file.Extents
+		a.setValue(key, codec.Encode(old))
+	}
+}
 
 // keepAtAbsentPath keeps the file that version superseded at path, which has no current file, if a renamed file may need it.
 func (a *applier) keepAtAbsentPath(path string, version uint64) (isKept bool) {
@@ -29,15 +66,25 @@ func (a *applier) keepAtAbsentPath(path string, version uint64) (isKept bool) {
 		return a.keepMovedFile(path, version)
 	}
 	// The last file was not renamed if nothing shares its content.
-	isKept = laterCount > maxScannedOldFiles || a.isShared(decodeFile(last))
+	old := decodeOldFile(last)
+	isKept = laterCount > maxScannedOldFiles || old.movedExtents != nil || a.isShared(&old.File)
 	if isKept {
 		a.keepFile(path, version)
 	}
 	return isKept
 }
 
-// keepMovedFile keeps the last file of path if version has renamed it, and earlier ones are kept.
+// keepMovedFile keeps the last file of path if version has renamed its replacement, or has renamed it while earlier ones are kept.
 func (a *applier) keepMovedFile(path string, version uint64) (isKept bool) {
+	isKept = decodeOldFile(a.getValue(a.keys.makeOldFileKey(path, version))).movedExtents != nil || a.isRenamedAfterKeptFile(path, version)
+	if isKept {
+		a.setValue(a.keys.makeKeptKey(path, version), movedValue)
+		a.state.KeptFileCount++
+	}
+	return isKept
+}
+
+func (a *applier) isRenamedAfterKeptFile(path string, version uint64) bool {
 	if a.state.KeptFileCount == 0 || findKeptKey(a.effects.Writes, a.keys, path, 0) == nil {
 		return false
 	}
@@ -45,12 +92,8 @@ func (a *applier) keepMovedFile(path string, version uint64) (isKept bool) {
 		a.successors = newSuccessorFinder(a.effects.Writes, a.keys.allocation)
 	}
 	target := a.successors.applyRenames(path, version)
-	if a.work += len(a.successors.renames[version]); target == path {
-		return false
-	}
-	a.setValue(a.keys.makeKeptKey(path, version), movedValue)
-	a.state.KeptFileCount++
-	return true
+	a.work += len(a.successors.renames[version])
+	return target != path
 }
 
 // isShared reports whether file has content, and each of its blobs has a reference that is not its own.

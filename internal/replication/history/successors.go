@@ -24,12 +24,16 @@ func (f *successorFinder) findSuccessor(path string) KeptPath {
 	if file := decodeFile(f.reader.Get(f.keys.makeFileKey(path))); file != nil {
 		return KeptPath{Path: path, Current: file}
 	}
-	// The batch's record shows a rename until the horizon passes it, and the index from then on.
 	version := f.findLastChange(path)
+	old := decodeOldFile(f.reader.Get(f.keys.makeOldFileKey(path, version)))
+	if old.movedExtents != nil {
+		return KeptPath{Path: path, Current: &File{Version: version, Extents: old.movedExtents}, IsMoved: true}
+	}
+	// The batch's record shows a rename until the horizon passes it, and the index from then on.
 	if !bytes.Equal(f.reader.Get(f.keys.makeKeptKey(path, version)), movedValue) && f.applyRenames(path, version) == path {
 		return KeptPath{Path: path}
 	}
-	return KeptPath{Path: path, Current: decodeFile(f.reader.Get(f.keys.makeOldFileKey(path, version))), IsMoved: true}
+	return KeptPath{Path: path, Current: &old.File, IsMoved: true}
 }
 
 // findLastChange returns the version that superseded the last stored file of path, or 0.
@@ -70,4 +74,9 @@ func (f *successorFinder) loadRenames(version uint64) (renames []Change) {
 		}
 	}
 	return renames
+}
+
+// HasRename reports whether the retained batch at version has applied a rename.
+func HasRename(reader kv.Reader, allocation cluster.AllocationID, version uint64) bool {
+	return len(newSuccessorFinder(reader, allocation).loadRenames(version)) > 0
 }

@@ -1,0 +1,84 @@
+package gc_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
+)
+
+func newFormat3Fixture(t *testing.T) *fixture {
+	c := nodetest.NewCluster(t, 1)
+	c.ClusterVersions = map[cluster.NodeID]wire.Version{}
+	for id := range c.Nodes {
+		c.ClusterVersions[id] = wire.MinVersion
+	}
+	f := &fixture{Cluster: c, t: t, client: c.NewClient(c.CreateAllocation())}
+	f.applyChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: new(time.Second)}})
+	return f
+}
+
+func TestRenameOfALostFileReleasesNoEarlierVersionInFormat3(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"before the expiry": 0, "after the expiry": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			f := newFormat3Fixture(t)
+			version := f.renameLostFile(delay)
+			f.overwriteFile("other", 2)
+			f.requireFragmentCount(5*time.Minute, 4)
+			f.requireEarlierContent("shots/scene", version, "old")
+			require.Equal(t, history.BaseFormat, f.getState().Format)
+
+			// No client writes after the raise.
+			f.ClusterVersions = nil
+			f.requireFragmentCount(5*time.Minute, 3)
+			f.requireEarlierContent("shots/scene", version, "old")
+		})
+	}
+}
+
+func TestFormat3PrunesDeletionsBesideALostFile(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.client.Put("lost", "content")
+	f.loseFile("lost")
+	f.overwriteFile("other", 2)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "other"})
+	f.requireFragmentCount(time.Minute, 1)
+}
+
+func TestFormat3PrunesARenameOnceEightMembersAreComplete(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.KillNodes(8, 9, 10)
+	f.overwriteFile("draft", 2)
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+	f.requireFragmentCount(time.Minute, 2)
+	f.RestartNodes(8)
+	f.requireFragmentCount(5*time.Minute, 1)
+}
+
+func TestRenameThatOvertakesAPruneOfFormat3ReleasesNoEarlierVersion(t *testing.T) {
+	f := newFormat3Fixture(t)
+	var submitPrune func()
+	f.Collection.Submit = func(_ cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
+		submitPrune = func() {
+			submission := f.client.MakeChange(operation.Changes[0])
+			operation.ID = submission.Operation.ID
+			submission.Operation = operation
+			f.client.Coordinator.Submit(submission, done)
+		}
+	}
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.client.Put("draft", "old")
+	version := f.getState().Head.Version
+	f.client.Put("draft", "new")
+	f.loseFile("draft")
+	require.True(t, f.Clock.AdvanceUntil(time.Minute, func() bool { return submitPrune != nil }))
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+	submitPrune()
+	f.requireFragmentCount(time.Minute, 2)
+	f.requireEarlierContent("draft", version, "old")
+}
