@@ -32,7 +32,7 @@ gave away the IDs of all its earlier files. Options:
 | The member records when each blob stopped being current | One more index write for each overwrite | No |
 | Random bits in the ID, and the counter moves to the origin so that keys stay adjacent | By arithmetic about 4 bytes in each stored copy of the ID, and 7 in its key; not measured | Chosen |
 
-Blobs of release 0.1.0 keep their IDs.
+Blobs of release 0.1.0 keep their IDs, so [the second option now applies to them](bugs/guessable-blob-from-before-grant.md).
 
 ## Forbidding prunes broke P6, at first
 

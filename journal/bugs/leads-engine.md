@@ -62,6 +62,7 @@ One history needs a rollback, and the other needs the recovery to wait. Only the
 
 For ballots, a member cannot tell a modified client from its successor. A limit must therefore rise by itself, and be equal on all members, and a clock is only the first.
 A limit for each epoch would be both, if writers could ask the controllers for a new epoch. That is a new request, and was not built.
+It would also let one `Prepare` stop writes whenever the controllers are down, and for longer than any skew. The same key can already stop them by preempting each ballot, so the limit would prevent nothing.
 
 ## Loosened tests
 

@@ -62,7 +62,7 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | A listing of an earlier version holds the lock | [Fixed earlier](long-work-under-the-lock.md). It can still time out | Ran its test |
 | A write key replaces stored fragments | [Fixed earlier](replaced-fragments.md). Clients coordinate, so a modified one can still supply a missing fragment or forge the author | Ran its test |
 | A write key sees an undecided batch from before its grant | Open, with a modified client: [an attempt failed](tail-before-grant.md) | Ran `TestKnownBugWriterSeesUndecidedBatchFromBeforeItsGrant` |
-| A read key fetches an earlier blob whose ID it knows or guesses | Open, with a modified client; no fix tried. A request names no path, and the format does not record when a blob was superseded, so each fetch would need a scan of the allocation | Ran `TestKnownBugReaderFetchesKnownBlobFromBeforeItsGrant` |
+| A read key fetches an earlier blob whose ID it knows or guesses | [Fixed for guessable IDs](guessable-blob-from-before-grant.md). Open for a random one that a modified client has learned | Ran `TestKnownBugReaderFetchesKnownBlobFromBeforeItsGrant` |
 | A write key commits a huge blob that does not exist | Open, with a modified client: an attempt failed. Members refused a batch whose first stripe they lacked. That stopped the test's write, but also a valid commit with 9 members up, after one of its 7 holders had died. A recovery must be exempt, and any writer can claim to run one | Ran `TestKnownBugWriterCommitsAbsentBlob` with and without the attempt |
 | A write key queues `NameAllocation` outside the budget of deferred requests | [Fixed](naming-outside-budget.md) | Ran its test |
 | One key occupies the disk workers | Open; no fix tried. Nodes limit connections, not allocations | Ran `TestKnownBugOneKeyOccupiesAllForegroundDiskWorkers` |

@@ -23,6 +23,12 @@ var _ = registerMutants([]mutant{
 	{"rename-overtakes-prune", "internal/node/gc.TestRenameThatOvertakesAPruneOfFormat3ReleasesNoEarlierVersion", []edit{
 		{"node/gc/collector.go", " Conditions: conditions,", ""},
 	}},
+	{"fetch-ignores-grant", "internal/node/node.TestReaderFetchesNoGuessableBlobFromBeforeItsGrant", []edit{
+		{"node/node/read.go", "if isRefused {", "if isRefused && len(hidden) == 0 {"},
+	}},
+	{"prune-hides-current-blob", "internal/node/node.TestReaderFetchesNoGuessableBlobFromBeforeItsGrant", []edit{
+		{"replication/history/prune.go", "a.discountSupersededExtents(file.Extents)", ""},
+	}},
 	{"moved-files-keep-each-other", "internal/node/gc.TestDeletionReleasesEachFormerPathOfALostFile", []edit{
 		{"node/gc/moved_files.go", "moved[user].IsMoved", "user == run.path"},
 	}},

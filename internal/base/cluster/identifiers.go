@@ -113,6 +113,9 @@ func (u *UniqueID) Code(c *codec.Codec) {
 // secretBitCount random bits keep a reader from guessing the ID of a blob, and take 7 bytes when encoded.
 const secretBitCount = 49
 
+// IsGuessable reports whether a blob's ID may have a counter as its Sequence, as in release 0.1.0. One in 131,072 secret IDs does too.
+func (u UniqueID) IsGuessable() bool { return u.Sequence < 1<<32 }
+
 // IDSource issues UniqueIDs. It is safe for concurrent use.
 type IDSource struct {
 	random   func() uint64

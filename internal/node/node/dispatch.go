@@ -145,6 +145,9 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 	case *wire.Recover:
 		return n.serveRecover(request, responder, a)
 	case *wire.FetchFragments:
+		if status := n.checkFetchRights(request, sender.GetRights(request.Allocation).OldestVersion, a); status != wire.StatusOK {
+			return status
+		}
 		return n.serveFetchFragments(request, responder, a)
 	case *wire.FetchHistory:
 		request.OldestVersion = sender.GetRights(request.Allocation).OldestVersion

@@ -10,7 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// The blob IDs of release 0.1.0 are consecutive, so a modified client can derive one as this test knows it.
+// The ID is random, so the client must have learned it while it could read the blob, or from someone who could.
 func TestKnownBugReaderFetchesKnownBlobFromBeforeItsGrant(t *testing.T) {
 	c, admin := startCluster(t)
 	admin.Put("file", "secret")

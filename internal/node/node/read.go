@@ -8,6 +8,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -163,6 +164,39 @@ func (n *Node) serveInspect(request *wire.Inspect, responder Responder, a attemp
 	reply := entry.replica.Inspect()
 	n.unlockReplica(entry)
 	responder.Reply(reply)
+	return wire.StatusOK
+}
+
+// checkFetchRights refuses a blob that only versions below oldestVersion use.
+// The status is temporary, because this member may lack a restore.
+func (n *Node) checkFetchRights(request *wire.FetchFragments, oldestVersion uint64, a attempt) wire.Status {
+	var hidden []cluster.UniqueID
+	isCached := kv.TryCached(func() {
+		for _, address := range request.Addresses {
+			if history.IsBlobHidden(n.getUnlockedStore(a), request.Allocation, address.Blob, oldestVersion) {
+				hidden = append(hidden, address.Blob)
+			}
+		}
+	})
+	if !isCached {
+		return statusDeferred
+	}
+	if len(hidden) == 0 {
+		return wire.StatusOK
+	}
+	entry, status := n.lockReplica(request.Allocation, 0, a)
+	if status != wire.StatusOK {
+		return status
+	}
+	defer n.unlockReplica(entry)
+	isHidden := func(blob cluster.UniqueID) bool { return entry.replica.IsBlobHidden(blob, oldestVersion) }
+	isRefused := false
+	if !a.tryLocked(entry, func() { isRefused = slices.ContainsFunc(hidden, isHidden) }) {
+		return statusDeferred
+	}
+	if isRefused {
+		return wire.StatusNotReady
+	}
 	return wire.StatusOK
 }
 

@@ -10,7 +10,7 @@ import (
 
 // blobRecord counts the extents that refer to a blob, in current files, superseded files and parts.
 //
-// An inline blob with one reference has no record, which saves a key for each
+// An inline blob with one reference usually has no record, which saves a key for each
 // small file. A staged blob keeps its record forever once it is named or aborted;
 // without references that is an abort record, and no operation can name it again.
 type blobRecord struct {
@@ -18,6 +18,8 @@ type blobRecord struct {
 	referenceCount uint64
 	// location is Blob.Location.
 	location cluster.AllocationID
+	// supersededCount of the references are those of old files, of which supersedingVersion has superseded the last. See IsBlobHidden.
+	supersededCount, supersedingVersion uint64
 }
 
 var implicitBlobRecord = blobRecord{referenceCount: 1}
@@ -26,6 +28,10 @@ var implicitBlobRecord = blobRecord{referenceCount: 1}
 func (r *blobRecord) Code(c *codec.Codec) {
 	fields := c.BeginTagged()
 	fields.CodeField(1, r.location != cluster.AllocationID{}, func() { r.location.Code(c) })
+	fields.CodeField(2, r.supersededCount > 0, func() {
+		codec.Uint(c, &r.supersededCount)
+		codec.Uint(c, &r.supersedingVersion)
+	})
 	fields.End()
 	c.Bool(&r.isStaged)
 	codec.Uint(c, &r.referenceCount)
@@ -42,7 +48,7 @@ func (a *applier) getBlobRecord(key []byte) (blobRecord, bool) {
 }
 
 func (a *applier) setBlobRecord(key []byte, record blobRecord) {
-	if !record.isStaged && record.referenceCount <= 1 {
+	if !record.isStaged && record.referenceCount <= 1 && record.supersededCount == 0 {
 		a.setValue(key, nil)
 		return
 	}

@@ -67,6 +67,7 @@ func compareBatch(t *testing.T, g *generator, parent comparedVersion) comparedVe
 	require.EqualValues(t, len(child.model.files), child.state.FileCount)
 	require.EqualValues(t, len(child.model.uploads), child.state.UploadCount)
 	compareBlobs(t, batch, parent, child)
+	compareHiddenBlobs(t, child)
 	require.NoError(t, CheckCompleteness(child.reader, testAllocation, &child.state))
 	require.Zero(t, ComputeUsageCorrection(child.reader, testAllocation, &child.state))
 

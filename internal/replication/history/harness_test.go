@@ -44,9 +44,13 @@ func (r *testReplica) newOperation(changes ...Change) Operation {
 
 // sealBatch returns the child of parent, as a member would parse it.
 func (r *testReplica) sealBatch(parent Head, operations ...Operation) *SealedBatch {
+	return r.sealBatchWithIDs(parent, r.ids.NewID, operations...)
+}
+
+func (r *testReplica) sealBatchWithIDs(parent Head, newBlobID func() cluster.UniqueID, operations ...Operation) *SealedBatch {
 	batch := Batch{Format: CurrentFormat, Version: parent.Version + 1, Parent: parent.Hash, ID: r.ids.NewID(), Time: r.time}
 	for _, operation := range operations {
-		operation.AssignInlineBlobs(r.ids.NewID)
+		operation.AssignInlineBlobs(newBlobID)
 		require.LessOrEqual(r.t, len(codec.Encode(&operation)), operation.GetEncodedSize())
 		batch.Operations = append(batch.Operations, operation)
 	}

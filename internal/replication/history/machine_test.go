@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
@@ -285,11 +286,13 @@ func TestStoreAccessesOfAPut(t *testing.T) {
 	r := newTestReplica(t)
 	r.commitChanges(makePut("deleted", "D"))
 	r.commitChanges(makeDelete("deleted"))
+	secretIDs := cluster.NewIDSource(func() uint64 { return 1 << 60 })
 	for _, expectedMutationCount := range []int{2, 3} {
 		operation := r.newOperation(makePut("a", "A"))
 		operation.KnownVersion = 0
+		batch := r.sealBatchWithIDs(r.state.Head, secretIDs.NewInlineID, operation)
 		reader := &countingReader{Reader: r.store}
-		effects := r.machine.Apply(reader, r.state, r.sealBatch(r.state.Head, operation))
+		effects := r.machine.Apply(reader, r.state, batch)
 		require.Equal(t, &countingReader{Reader: r.store, getCount: 1}, reader)
 		require.Len(t, effects.Writes.AppendMutations(nil), expectedMutationCount)
 		r.commitEffects(effects)

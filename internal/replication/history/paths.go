@@ -66,6 +66,7 @@ func (a *applier) supersedeFile(path string, file *File) (pruneWork int) {
 	}
 	key, value := a.keys.makeOldFileKey(path, a.version), encodeFile(file)
 	a.setValue(key, value)
+	a.countSupersededExtents(file.Extents)
 	a.state.LastSupersedeVersion = a.version
 	a.countRetainedBytes(file.Size)
 	a.state.ExtentListBytes += a.measureExtentList(file)

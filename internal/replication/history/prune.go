@@ -130,6 +130,7 @@ func (a *applier) releaseOldFile(path string, version uint64) {
 	if a.pinFile(path, version, file) {
 		return
 	}
+	a.discountSupersededExtents(file.Extents)
 	a.releaseExtents(file.Extents)
 	a.countRetainedBytes(-file.Size)
 	// The count omits the files that an earlier format has superseded.

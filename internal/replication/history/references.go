@@ -114,9 +114,13 @@ func HasRecordedReferences(reader kv.Reader, allocation cluster.AllocationID, bl
 }
 
 func loadReferenceCount(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) uint64 {
-	var record blobRecord
+	return loadBlobRecord(reader, allocation, blob).referenceCount
+}
+
+// loadBlobRecord returns the zero value for a blob without a record.
+func loadBlobRecord(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) (record blobRecord) {
 	if value := reader.Get(keyBuilder{allocation}.makeBlobKey(blob)); value != nil {
 		decodeStored(value, &record)
 	}
-	return record.referenceCount
+	return record
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -150,4 +151,13 @@ func (r *Replica) Inspect() *wire.InspectReply {
 		MissingFragments: r.header.MissingFragments,
 		LowSpace:         r.header.MissingFragments > 0 && r.isLowOnSpace(),
 	}
+}
+
+// IsBlobHidden is history.IsBlobHidden for the head, because the reader may have seen the commit of a restore that is tentative here.
+func (r *Replica) IsBlobHidden(blob cluster.UniqueID, oldestVersion uint64) bool {
+	var reader kv.Reader = r.store
+	if len(r.tail) > 0 {
+		reader = r.tail[len(r.tail)-1].effects.Writes
+	}
+	return history.IsBlobHidden(reader, r.allocation, blob, oldestVersion)
 }
