@@ -21,7 +21,10 @@ The first two only delay messages, and the rules of acceptors and recoveries are
 
 **Cost.** In that state a deletion, rename or spread save takes up to three rounds instead of one. A deletion that exceeds the members' budget is now refused also where a recovery would have found the space for it.
 
-**Limits.** The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled since its last request, or if the low members' replies to `Prepare` are late.
+**A late reply.** An independent test, by a model, paused one of four full members during the `Prepare` (`operator_late_full_member_lets_deletion_block_nodes`). With three known to be low, the batch went to all, six accepted it, and a recovery forced it onto the four.
+Beside a low member, one that has not reported its space in the term now counts as low for the order of delivery. It refuses nothing earlier. A case of the first test, and the mutant `late-member-has-space`, cover that.
+
+**Limits.** The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled since its last request.
 If some low members accept the batch and others refuse it, the outcome is unknown, and a recovery keeps it if six have it.
 
 ## Why a large deletion can still be refused

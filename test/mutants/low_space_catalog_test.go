@@ -7,6 +7,9 @@ const refusedDeletionTest = "internal/node/repair.TestNoRecoveryKeepsADeletionTh
 var _ = registerMutants([]mutant{
 	{"members-with-space-accept-first", refusedDeletionTest, []edit{{sendFile, "(t.fenced | t.withheld)", "t.fenced"}}},
 	{"refusable-batch-is-certified-at-once", refusedDeletionTest, []edit{{chainFile, "> 0 || entry.mayNotFit", "> 0"}}},
+	{"late-member-has-space", refusedDeletionTest, []edit{
+		{"replication/coordinator/low_space.go", " | cluster.AllSlots&^t.knownSpace", ""},
+	}},
 	{"unreachable-members-delay-the-refusal", refusedDeletionTest, []edit{
 		{"replication/coordinator/refusals.go", "entry.mayNotFit && refusers != 0", "false"},
 	}},

@@ -10,17 +10,21 @@ import (
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
 // A recovery that kept the deletion would make the full members store it beyond their budget, which blocks a real store.
 func TestNoRecoveryKeepsADeletionThatFullMembersHaveRefused(t *testing.T) {
 	for name, test := range map[string]struct {
 		full, low, down []cluster.NodeID
-		expectedErr     error
+		// unprepared gets no Prepare, so its space is unknown at the first batch.
+		unprepared  cluster.NodeID
+		expectedErr error
 	}{
-		"three full and three down": {full: []cluster.NodeID{1, 2, 3}, down: []cluster.NodeID{4, 5, 6}, expectedErr: wire.ErrNoSpace},
-		"three full and one down":   {full: []cluster.NodeID{1, 2, 3}, down: []cluster.NodeID{4}, expectedErr: wire.ErrNoSpace},
-		"four full":                 {full: []cluster.NodeID{1, 2, 3, 4}, expectedErr: wire.ErrNoSpace},
+		"three full and three down":       {full: []cluster.NodeID{1, 2, 3}, down: []cluster.NodeID{4, 5, 6}, expectedErr: wire.ErrNoSpace},
+		"three full and one down":         {full: []cluster.NodeID{1, 2, 3}, down: []cluster.NodeID{4}, expectedErr: wire.ErrNoSpace},
+		"four full":                       {full: []cluster.NodeID{1, 2, 3, 4}, expectedErr: wire.ErrNoSpace},
+		"four full, of which one is late": {full: []cluster.NodeID{1, 2, 3, 4}, unprepared: 4, expectedErr: wire.ErrNoSpace},
 		"two low members accept": {
 			full: []cluster.NodeID{1}, low: []cluster.NodeID{2, 3}, down: []cluster.NodeID{4, 5, 6}, expectedErr: wire.ErrOutcomeUnknown,
 		},
@@ -38,6 +42,9 @@ func TestNoRecoveryKeepsADeletionThatFullMembersHaveRefused(t *testing.T) {
 			c.KillNodes(test.down...)
 			c.Clock.Advance(time.Second)
 
+			c.DropRequest = func(_ *nodetest.Process, id cluster.NodeID, request wire.Request) bool {
+				return id == test.unprepared && request.GetKind() == wire.KindPrepare
+			}
 			var err error
 			client = c.NewClient(client.Allocation)
 			deletion := client.MakeChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "directory/"})

@@ -169,7 +169,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	if !batch.IsWide {
 		t.lastNarrowVersion = batch.Version
 	}
-	mayNotFit := len(fragments) == 0 && isInEachQuorum(t.lowSpace, health.getUnresponsive()) &&
+	mayNotFit := len(fragments) == 0 && isInEachQuorum(t.getPossiblyFull(), health.getUnresponsive()) &&
 		slices.ContainsFunc(writes, (*Submission).isRefusable)
 	batch.NeedsCertificate = batch.NeedsCertificate || mayNotFit
 	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now)

@@ -15,12 +15,20 @@ func isInEachQuorum(full, unresponsive cluster.SlotSet) bool {
 	return full != 0 && (full|unresponsive).Count() > toleratedCount
 }
 
+// getPossiblyFull returns the members that are low on space and, if there is one, those that have not reported theirs.
+func (t *term) getPossiblyFull() cluster.SlotSet {
+	if t.lowSpace == 0 {
+		return 0
+	}
+	return t.lowSpace | cluster.AllSlots&^t.knownSpace
+}
+
 // isRefusable reports whether a member refuses s if its records do not fit.
 func (s *Submission) isRefusable() bool { return !s.Operation.MayUseWholeReserve() }
 
 // updateWithheld sets t.withheld to the members with space, while they and the acceptors of a refusable batch are no write quorum.
 func (c *Coordinator) updateWithheld(t *term, health groupHealth) {
-	withSpace := cluster.AllSlots &^ (t.lowSpace | health.getUnresponsive() | t.fenced)
+	withSpace := cluster.AllSlots &^ (t.getPossiblyFull() | health.getUnresponsive() | t.fenced)
 	lacksQuorum := func(entry *chainEntry) bool {
 		return entry.mayNotFit && (t.getAcceptors(entry.batch.Version)|withSpace).Count() < cluster.WriteQuorum
 	}

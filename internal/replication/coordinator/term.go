@@ -28,6 +28,8 @@ type term struct {
 	fenced, restarted cluster.SlotSet
 	// lowSpace members take no new data. Those in inReserve take no spread save either.
 	lowSpace, inReserve cluster.SlotSet
+	// knownSpace members have reported their space in this term.
+	knownSpace cluster.SlotSet
 	// withheld members get no Accept yet: see low_space.go.
 	withheld cluster.SlotSet
 	// isBacklogged is set if any reply to Prepare was.
@@ -237,6 +239,7 @@ func (t *term) assertOrder() {
 }
 
 func (t *term) recordSpace(slot cluster.Slot, isLow, hasRecordSpace bool) {
+	t.knownSpace.Add(slot)
 	t.lowSpace.Remove(slot)
 	t.inReserve.Remove(slot)
 	if isLow {
