@@ -37,8 +37,10 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"repeated-upload": testRepeatedUploadRestoresNoDeletedFile, "repeated-atomic": testRepeatedAtomicUploadRestoresNoDeletedFile,
 		"equal-md5": testEqualMD5IsNoEvidenceOfEqualContent, "merged-copies": testEditBeforeTheFetchOfAMergedCopyIsAConflict,
 		"merged-later-edit": testEditAfterTheFetchOfAMergedCopyIsAConflict, "merged-then-fetched": testMergeDoubtsNoEditAfterTheNextCommand,
-		"restored-over": testBackupOverItsWorkingCopyIsNoMerge,
-		"pruned-copy":   testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
+		"restored-over":              testBackupOverItsWorkingCopyIsNoMerge,
+		"repeated-beside-later-file": testLaterFileHidesNoDeletionFromAnAtomicRepetition,
+		"repeated-from-later-source": testLaterSourceHidesNoDeletionFromARepetition,
+		"pruned-copy":                testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
 		"interrupted": testInterruptionEndsTheUploadOfOneFile,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -54,20 +54,43 @@ func testRepeatedUploadRestoresNoDeletedFile(f *treeFixture) {
 	f.requireStored("consumed", "frame")
 }
 
-func testRepeatedAtomicUploadRestoresNoDeletedFile(f *treeFixture) {
-	f.interruptUpload()
-	publishTree := func() error {
-		_, err := Put(f.Context(), f.allocation, f.directory, "tree", PutOptions{
-			Options: f.makeOptions(plan.Policy{}, nil), IsAtomic: true, StartedAt: time.Now(),
-			BeginTree: func() context.Context { return f.Context() },
-		})
-		return err
-	}
+func (f *treeFixture) publishTree() error {
+	_, err := Put(f.Context(), f.allocation, f.directory, "tree", PutOptions{
+		Options: f.makeOptions(plan.Policy{}, nil), IsAtomic: true, StartedAt: time.Now(),
+		BeginTree: func() context.Context { return f.Context() },
+	})
+	return err
+}
+
+func (f *treeFixture) requireAtomicConflictUntilRemoval() {
 	for range 2 {
-		require.ErrorIs(f, publishTree(), client.ErrConflict)
+		require.ErrorIs(f, f.publishTree(), client.ErrConflict)
 		f.requireNotStored("consumed")
 	}
 	require.NoError(f, os.Remove(filepath.Join(f.directory, "consumed")))
-	require.NoError(f, publishTree())
+	require.NoError(f, f.publishTree())
 	f.requireStored("pending", "frame")
+}
+
+func testRepeatedAtomicUploadRestoresNoDeletedFile(f *treeFixture) {
+	f.interruptUpload()
+	f.requireAtomicConflictUntilRemoval()
+}
+
+func testLaterFileHidesNoDeletionFromAnAtomicRepetition(f *treeFixture) {
+	f.interruptUpload()
+	f.storeFiles("colleague's", "notes")
+	f.transferTree(plan.Policy{}, nil)
+	f.writeFiles("edit", "notes")
+	f.requireAtomicConflictUntilRemoval()
+	f.requireStored("notes", "edit")
+}
+
+func testLaterSourceHidesNoDeletionFromARepetition(f *treeFixture) {
+	f.interruptUpload()
+	f.storeFiles("frame", "duplicate")
+	f.transferTree(plan.Policy{}, nil)
+	require.NoError(f, os.Remove(filepath.Join(f.directory, "duplicate")))
+	require.Equal(f, 1, f.transferTree(plan.Policy{IsUpload: true, Delete: true}, nil))
+	f.requireNotStored("consumed")
 }

@@ -373,3 +373,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [`put -r` from two merged working copies replaces a colleague's save](merged-working-copies.md)
 - [`get` replaces a file whose writer the kernel does not show](open-invisible-writer.md)
 - [A write that took the controllers over 2 s never ended](slow-controller-write-restarted.md)
+- [A repeated `put -r --atomic` restored a deleted file beside a later save](atomic-repetition-restored-deleted-file.md)

@@ -18,4 +18,4 @@ The intent stays until a transfer succeeds, or a failed repetition would erase i
 **Tests.** `TestCommandsKeepOtherChanges/repeated-upload` and `repeated-atomic`.
 
 **Cost.** One read for a command that creates files. Such a file is sent before its conflict shows, and `--dry-run` lists it as `store` until then.
-An `--atomic` upload has one base version, so it misses a deletion that precedes the listed version of another file which it replaces.
+A write has one base version, which left [a gap](atomic-repetition-restored-deleted-file.md).

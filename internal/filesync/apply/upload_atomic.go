@@ -56,6 +56,9 @@ func (u *Upload) publishFiles(ctx context.Context, files []*plan.File) error {
 		}
 		u.isLastWriterWins = summary.Settings.LastWriterWins
 	}
+	if err := u.checkRepeatedCreations(ctx, files); err != nil {
+		return err
+	}
 	commitContext, target := u.prepareWrite(context.WithoutCancel(ctx), files...)
 	u.batch = target.NewBatch()
 	defer u.batch.Abort()

@@ -17,6 +17,11 @@ func (f *File) isRenameTarget() bool {
 	return f.Action == Transfer && f.Type.IsRegular() && f.ReplacedName == "" && f.Stored == nil
 }
 
+// mayRename is false if source would raise the base version of a repeated creation, and so hide a deletion of f.
+func (f *File) mayRename(source *File) bool {
+	return !f.IsRepeatedCreation || source.Stored.Version <= f.Intent.GetCreationBase()
+}
+
 // FindRenameCandidates returns the files of a planned upload whose Local.Digest FindSources needs.
 func FindRenameCandidates(files []*File) (candidates []*File) {
 	isDeleted := map[sourceKey]bool{}
@@ -44,7 +49,7 @@ func FindSources(files []*File) {
 	}
 	for _, f := range files {
 		if f.isRenameTarget() {
-			if key := (sourceKey{f.Local.Size, path.Ext(f.Name), f.Local.Digest}); len(deleted[key]) > 0 {
+			if key := (sourceKey{f.Local.Size, path.Ext(f.Name), f.Local.Digest}); len(deleted[key]) > 0 && f.mayRename(deleted[key][0]) {
 				f.Source, deleted[key] = deleted[key][0], deleted[key][1:]
 			}
 		} else if f.Action == Transfer && f.Type.IsRegular() && classifyStored(f) != edited && f.hasBaseDigest() {
