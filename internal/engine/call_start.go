@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -140,6 +141,59 @@ func (c Call) BeginUncertainWrite(ctx context.Context, path string, from, until 
 	begun := *c.Handle
 	begun.base, begun.base.found.IsUncertain = early, true
 	return &begun, nil
+}
+
+// BeginUndatedWrite is BeginWrite for a write that may have begun at any time since from.
+// If another author has stored the file at path in that period, replacing it gives ErrBaseUncertain.
+func (c Call) BeginUndatedWrite(ctx context.Context, path string, from time.Time) (*Handle, error) {
+	begun, err := c.BeginWrite(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	version, err := c.findRecentSaveByOthers(ctx, begun.base.allocation, path, from)
+	if err != nil {
+		return nil, TranslateError(err)
+	}
+	if version != 0 && version <= begun.base.found.Version {
+		begun.base.found = coordinator.Base{Version: version - 1, IsUncertain: true}
+	}
+	return begun, nil
+}
+
+// findRecentSaveByOthers returns the version of the file at path, or 0 if that is absent, precedes from, or is known to be the handle's own.
+func (c Call) findRecentSaveByOthers(ctx context.Context, id cluster.AllocationID, path string, from time.Time) (uint64, error) {
+	read, err := c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path, HasRange: true}})
+	if err != nil || read.Answer.File == nil {
+		return 0, err
+	}
+	file := read.Answer.File
+	now, err := c.engine.readGroupTime(ctx, id)
+	if err != nil || file.Time < now.Add(-time.Since(from)).UnixNano() {
+		return 0, err
+	}
+	query := history.Query{Kind: history.QueryLog, Path: path, AtVersion: true, Version: file.Version, Limit: 1, WithoutAttributes: true}
+	if read, err = c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: query}); err != nil {
+		return 0, err
+	}
+	if log := read.Answer.Log; len(log) == 1 && log[0].Batch.Version == file.Version && isOnlyAuthor(&log[0], path, c.author) {
+		return 0, nil
+	}
+	return file.Version, nil
+}
+
+// isOnlyAuthor reports whether author has made all of the changes in entry that name path, and at least one.
+func isOnlyAuthor(entry *history.LogEntry, path, author string) (isFound bool) {
+	for index := range min(len(entry.Batch.Operations), len(entry.Results)) {
+		operation, result := &entry.Batch.Operations[index], &entry.Results[index]
+		namesPath := slices.ContainsFunc(operation.Changes, func(change history.Change) bool { return change.Path == path })
+		if !namesPath || result.Status != history.StatusOK || result.Duplicate {
+			continue
+		}
+		if isFound = operation.Author == author; !isFound {
+			return false
+		}
+	}
+	return isFound
 }
 
 // CancelCall is CancelAttempts for the later attempts too.

@@ -27,6 +27,8 @@ type ClientWrite struct {
 	Version    uint64
 	// IsCommitting means that the members may have applied a later write with the same ID.
 	IsCommitting bool
+	// IsFirstAttempt means that StartTime is that of the call's first attempt.
+	IsFirstAttempt bool
 }
 
 // RemoteClientWrite is the ClientWrite of another gateway. Its StartTime is late by the travel time of the reply.
@@ -34,22 +36,27 @@ type RemoteClientWrite struct {
 	ClientWrite
 	// EstimatedStartTime is exact if the two wall clocks agree, and otherwise within one round trip.
 	EstimatedStartTime time.Time
+	// Uptime is how far that gateway's memory reaches back.
+	Uptime time.Duration
 }
 
 // ClientWriteFinder answers another gateway. It must not block.
 type ClientWriteFinder func(id cluster.UniqueID) ClientWrite
 
-// FetchClientWrites returns the answers of the other gateways that are up and reply within clientWriteTimeout.
+// FetchClientWrites returns an answer for each other gateway that is up. It is zero without a reply within clientWriteTimeout.
 func (c Call) FetchClientWrites(ctx context.Context, id cluster.UniqueID) (writes []RemoteClientWrite) {
 	e := c.engine
 	defer c.recordWait(e.env.Clock.GetElapsed())
 	gateways, sentAt, pendingCount := e.control.ListCachedGateways(), time.Now(), 0
 	answers := make(chan RemoteClientWrite, len(gateways))
 	for _, gateway := range gateways {
-		if !gateway.Up || gateway.ID == cluster.GatewayID(e.credentials.Self.ID) || e.gateways.GetHealth(gateway.ID) == wire.HealthSilent {
+		if !gateway.Up || gateway.ID == cluster.GatewayID(e.credentials.Self.ID) {
 			continue
 		}
-		pendingCount++
+		if pendingCount++; e.gateways.GetHealth(gateway.ID) == wire.HealthSilent {
+			answers <- RemoteClientWrite{}
+			continue
+		}
 		// That class has its own connection, so the request does not wait behind the writes of an overloaded gateway.
 		reply := new(wire.FetchClientWriteReply)
 		e.gateways.Call(gateway.ID, wire.ClassProbe, &wire.FetchClientWrite{ID: id}, reply, func(err error) {
@@ -67,7 +74,7 @@ func (c Call) FetchClientWrites(ctx context.Context, id cluster.UniqueID) (write
 		case write := <-answers:
 			writes = append(writes, write)
 		case <-ctx.Done():
-			return writes
+			writes = append(writes, RemoteClientWrite{})
 		}
 	}
 	return writes
@@ -76,6 +83,7 @@ func (c Call) FetchClientWrites(ctx context.Context, id cluster.UniqueID) (write
 func convertClientWrite(reply *wire.FetchClientWriteReply, sentAt, receivedAt time.Time) RemoteClientWrite {
 	var write RemoteClientWrite
 	write.Allocation, write.Version, write.IsCommitting = reply.Allocation, reply.Version, reply.IsCommitting
+	write.IsFirstAttempt, write.Uptime = reply.IsFirstAttempt, reply.Uptime
 	if reply.StartTime != 0 {
 		write.StartTime = receivedAt.Add(-reply.Age)
 		travelTime := write.StartTime.Sub(time.Unix(0, reply.StartTime))
@@ -95,7 +103,10 @@ func (e *Engine) serveClientWrite(peer security.Peer, findWrite ClientWriteFinde
 		return
 	}
 	write := findWrite(request.ID)
-	reply := &wire.FetchClientWriteReply{Allocation: write.Allocation, Version: write.Version, IsCommitting: write.IsCommitting}
+	reply := &wire.FetchClientWriteReply{
+		Allocation: write.Allocation, Version: write.Version, IsCommitting: write.IsCommitting,
+		IsFirstAttempt: write.IsFirstAttempt, Uptime: e.env.Clock.GetElapsed(),
+	}
 	if !write.StartTime.IsZero() {
 		reply.StartTime, reply.Age = write.StartTime.UnixNano(), time.Since(write.StartTime)
 	}

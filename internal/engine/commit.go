@@ -100,10 +100,11 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 	}
 	m.allocation, m.Operation.Author = id, c.author
 	c.clearRedundantUnattended(ctx, id, &m.Operation)
+	path := m.Operation.Changes[0].Path
 	result, err := c.submitInSequence(ctx, m, caller)
 	for err == nil && result.IsRepetition && caller.ReplaceReusedID != nil {
 		var isReused bool
-		if caller.RequestID, isReused = caller.ReplaceReusedID(caller.RequestID, time.Unix(0, result.Time)); !isReused {
+		if caller.RequestID, isReused = caller.ReplaceReusedID(path, caller.RequestID, time.Unix(0, result.Time)); !isReused {
 			break
 		}
 		caller.setRequest(&m.Operation)
@@ -115,6 +116,8 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 		err = convertResult(&m.Operation, &result)
 	} else if err == nil && result.IsRepetition {
 		err = newAlreadyAppliedError(&result)
+	} else if err == nil && caller.RecordVersion != nil {
+		caller.RecordVersion(path, result.GetFileVersion())
 	}
 	return result, err
 }

@@ -19,8 +19,10 @@ type Caller struct {
 	RequestID cluster.UniqueID
 	Attempt   uint32
 	// ReplaceReusedID is set if another call may have had RequestID. It reports whether the result that was recorded for id
-	// is such a call's. The write is then submitted again with nextID, which may be zero.
-	ReplaceReusedID func(id cluster.UniqueID, recordedAt time.Time) (nextID cluster.UniqueID, isReused bool)
+	// is such a call's. The write of path is then submitted again with nextID, which may be zero.
+	ReplaceReusedID func(path string, id cluster.UniqueID, recordedAt time.Time) (nextID cluster.UniqueID, isReused bool)
+	// RecordVersion, unless nil, gets the file's version once this attempt has written path.
+	RecordVersion func(path string, version uint64)
 	// HasLeft means that the client no longer waits, and so may have saved again. See history.Operation.IsUnattended.
 	HasLeft bool
 	// FindPredecessor is set if the write follows writes of the same client that may overlap it. After a conflict, it returns

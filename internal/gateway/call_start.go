@@ -21,13 +21,26 @@ const (
 	minEndedCallCount = 128 << 10
 )
 
-// openCalls has the start times of the calls that their SDKs may repeat, by getCallID.
+// callStart is the start of the earliest known attempt of a call. The zero value means unknown.
+type callStart struct {
+	time           time.Time
+	isFirstAttempt bool
+}
+
+func mergeCallStarts(first, second callStart) callStart {
+	if first.time.IsZero() || (!second.time.IsZero() && second.time.Before(first.time)) {
+		first.time = second.time
+	}
+	return callStart{first.time, first.isFirstAttempt || second.isFirstAttempt}
+}
+
+// openCalls has the starts of the calls that their SDKs may repeat, by getCallID.
 type openCalls struct {
 	mutex   sync.Mutex
-	running map[cluster.UniqueID]time.Time
-	failed  recentMap[cluster.UniqueID, time.Time]
+	running map[cluster.UniqueID]callStart
+	failed  recentMap[cluster.UniqueID, callStart]
 	// applied matters if the members have lost the result, as with its bucket.
-	applied recentMap[cluster.UniqueID, time.Time]
+	applied recentMap[cluster.UniqueID, callStart]
 }
 
 func (r *request) getCallID() cluster.UniqueID {
@@ -36,32 +49,24 @@ func (r *request) getCallID() cluster.UniqueID {
 	return id
 }
 
-// getEarlierTime takes a zero time for unknown.
-func getEarlierTime(first, second time.Time) time.Time {
-	if first.IsZero() || (!second.IsZero() && second.Before(first)) {
-		return second
-	}
-	return first
-}
-
-// findStartTime returns when the call began, as far as this gateway knows, or zero.
-func (c *openCalls) findStartTime(id cluster.UniqueID) time.Time {
+// findStart returns when the call began, as far as this gateway knows.
+func (c *openCalls) findStart(id cluster.UniqueID) callStart {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	failedStart, _ := c.failed.findValue(id)
 	appliedStart, _ := c.applied.findValue(id)
-	return getEarlierTime(getEarlierTime(failedStart, appliedStart), c.running[id])
+	return mergeCallStarts(mergeCallStarts(failedStart, appliedStart), c.running[id])
 }
 
-// beginAttempt sets r.callStartTime. endAttempt must follow.
+// beginAttempt sets r.callStart. endAttempt must follow.
 func (c *openCalls) beginAttempt(r *request) {
 	id := r.getCallID()
-	if r.callStartTime = r.startTime; r.attempt > 1 {
-		r.callStartTime = getEarlierTime(c.findStartTime(id), r.startTime)
+	if r.callStart = (callStart{r.startTime, r.attempt == 1}); r.attempt > 1 {
+		r.callStart = mergeCallStarts(c.findStart(id), r.callStart)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.running[id] = getEarlierTime(c.running[id], r.callStartTime)
+	c.running[id] = mergeCallStarts(c.running[id], r.callStart)
 }
 
 func (c *openCalls) endAttempt(r *request, hasFailed bool) {
@@ -71,25 +76,27 @@ func (c *openCalls) endAttempt(r *request, hasFailed bool) {
 	delete(c.running, id)
 	if hasFailed {
 		// A concurrent attempt may have failed meanwhile. A first one may be a new call with a reused ID.
-		if startTime, _ := c.failed.findValue(id); r.attempt > 1 {
-			r.callStartTime = getEarlierTime(startTime, r.callStartTime)
+		if start, _ := c.failed.findValue(id); r.attempt > 1 {
+			r.callStart = mergeCallStarts(start, r.callStart)
 		}
-		c.failed.setValue(id, r.callStartTime, minEndedCallCount)
+		c.failed.setValue(id, r.callStart, minEndedCallCount)
 	} else if !r.mayReuseID() {
-		c.applied.setValue(id, r.callStartTime, minEndedCallCount)
+		c.applied.setValue(id, r.callStart, minEndedCallCount)
 	}
 }
 
 // backdateRepetition makes r begin with the earliest attempt that any gateway remembers.
-func (r *request) backdateRepetition() error {
+func (h *handler) backdateRepetition(r *request) error {
 	call := r.getHandle().BeginCall()
-	for _, attempt := range call.FetchClientWrites(r.ctx, r.getCallID()) {
-		r.callStartTime = getEarlierTime(attempt.StartTime, r.callStartTime)
+	answers := call.FetchClientWrites(r.ctx, r.getCallID())
+	for _, attempt := range answers {
+		r.callStart = mergeCallStarts(callStart{attempt.StartTime, attempt.IsFirstAttempt}, r.callStart)
 	}
-	if !r.callStartTime.Before(r.startTime) {
+	r.isFirstAttemptLost = !r.callStart.isFirstAttempt && h.gatewayLosses.mayHaveLostAttempt(r.callStart.time, answers)
+	if !r.callStart.time.Before(r.startTime) {
 		return nil
 	}
-	begun, err := call.BackdateWrite(r.ctx, r.key, r.callStartTime)
+	begun, err := call.BackdateWrite(r.ctx, r.key, r.callStart.time)
 	if err == nil {
 		r.allocation = (*client.Allocation)(begun)
 	}
@@ -110,20 +117,28 @@ func (h *handler) serveFromCallStart(r *request, route *route) error {
 		r.allocation, r.isStartUncertain = (*client.Allocation)(begun), true
 	}
 	if r.attempt > 1 && !r.requestID.IsZero() && !r.hasParameter("uploadId") {
-		if err := r.backdateRepetition(); err != nil {
+		if err := h.backdateRepetition(r); err != nil {
 			return err
 		}
 	}
 	// The other calls send no content, or have the start of their multipart upload.
-	if r.requestID.IsZero() || (route.name != "PutObject" && route.name != "CopyObject") {
-		return route.serve(h, r)
-	}
-	if r.attempt > 1 {
+	usesMarks := !r.requestID.IsZero() && (route.name == "PutObject" || route.name == "CopyObject")
+	if usesMarks && r.attempt > 1 {
 		begun, err := r.getHandle().BeginCall().BeginRepeatedWrite(r.ctx, r.key, r.requestID)
 		if err != nil {
 			return err
 		}
 		r.allocation = (*client.Allocation)(begun)
+	}
+	// DeleteObjects protects each of its keys.
+	if r.key != "" {
+		protected, err := r.protectRecentSave(r.key)
+		if err != nil {
+			return err
+		}
+		r.allocation = protected
+	}
+	if !usesMarks || r.attempt > 1 {
 		return route.serve(h, r)
 	}
 	handle, key, requestID := r.getHandle(), r.key, r.requestID

@@ -76,7 +76,8 @@ func (r *request) describeCaller() (engine.Caller, error) {
 	}
 	hasLeft := time.Since(r.startTime) > minAbandonedAge && r.HasPeerClosed()
 	return engine.Caller{
-		RequestID: r.requestID, Attempt: r.attempt, HasLeft: hasLeft, ReplaceReusedID: r.replaceReusedID, FindPredecessor: r.findPredecessor,
+		RequestID: r.requestID, Attempt: r.attempt, HasLeft: hasLeft,
+		ReplaceReusedID: r.replaceReusedID, RecordVersion: r.recordVersion, FindPredecessor: r.findPredecessor,
 	}, r.checkCaller()
 }
 

@@ -181,7 +181,10 @@ func (d *deletion) deleteKey(r *request) (err error) {
 			return err
 		}
 	}
-	_, err = r.allocation.Delete(r.ctx, d.Key, options)
+	allocation, err := r.protectRecentSave(d.Key)
+	if err == nil {
+		_, err = allocation.Delete(r.ctx, d.Key, options)
+	}
 	if err = r.settleAttempts(d.Key, err); errors.As(err, new(*engine.AlreadyAppliedError)) {
 		err = nil
 	}

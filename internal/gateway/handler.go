@@ -24,11 +24,12 @@ type handler struct {
 	control *api.Client
 	engine  *engine.Engine
 	// store is the file API of engine.
-	store       *client.Client
-	signingKeys signingKeyCache
-	ffmpegPuts  putSequences
-	openCalls   openCalls
-	answers     answeredCalls
+	store         *client.Client
+	signingKeys   signingKeyCache
+	ffmpegPuts    putSequences
+	openCalls     openCalls
+	answers       answeredCalls
+	gatewayLosses gatewayLosses
 	// domains and readOnlyClients are those of Config.
 	domains, readOnlyClients []string
 	// ownHosts are the configured host names that include no bucket.
@@ -46,7 +47,8 @@ func newHandler(e *engine.Engine, config *Config, measured *metrics) *handler {
 		control: e.GetControl(), engine: e, store: (*client.Client)(e), readOnlyClients: config.ReadOnlyClients,
 		domains: config.Domains, ownHosts: listOwnHosts(config), logger: config.Logger, failures: newFailureLog(config.Logger), metrics: measured,
 		admission:       measured.admission,
-		openCalls:       openCalls{running: map[cluster.UniqueID]time.Time{}},
+		openCalls:       openCalls{running: map[cluster.UniqueID]callStart{}},
+		gatewayLosses:   gatewayLosses{listGateways: e.GetControl().ListCachedGateways, lastLossTime: time.Now()},
 		requestLimiter:  limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
 		deletionLimiter: limiter.NewLimiter[string](maxConcurrentDeletions),
 	}
@@ -151,8 +153,9 @@ func (h *handler) openBucket(r *request, bucket string, access api.Access) (*cli
 
 // findClientWrite is the engine.ClientWriteFinder for the start of a call, its answer, or a sequence of PUTs.
 func (h *handler) findClientWrite(id cluster.UniqueID) engine.ClientWrite {
-	if startTime := cmp.Or(h.openCalls.findStartTime(id), h.answers.findLocalAnswer(id)); !startTime.IsZero() {
-		return engine.ClientWrite{StartTime: startTime}
+	start := h.openCalls.findStart(id)
+	if startTime := cmp.Or(start.time, h.answers.findLocalAnswer(id)); !startTime.IsZero() {
+		return engine.ClientWrite{StartTime: startTime, IsFirstAttempt: start.isFirstAttempt}
 	}
 	return h.ffmpegPuts.findLastWrite(id)
 }

@@ -15,6 +15,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -64,7 +65,8 @@ func TestS3(t *testing.T) {
 		{"running-attempt", testRepetitionBeginsWithARunningAttempt}, {"ambiguous-result", testRepetitionOfCppSucceedsOnlyIfItsEffectHolds},
 		{"balanced-frames", testFFmpegFramesAreOrderedAcrossGateways}, {"balanced-conflict", testFFmpegFrameOfAnotherGatewayHidesNoConflict},
 		{"copied-attempt", testProxysCopyOfCppDeletesNoLaterSave}, {"recreated-bucket", testRepetitionInARecreatedBucketReplacesNoSave},
-		{"closing-proxy", testReusedInvocationIDOnClosingConnections},
+		{"closing-proxy", testReusedInvocationIDOnClosingConnections}, {"prompt-copy", testPromptCopyOfCppReplacesNoSaveOfAnotherClient},
+		{"lost-attempt", testRepetitionOfALostAttemptReplacesNoSave},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {
@@ -105,6 +107,13 @@ func (f *fixture) withKey(accessKey, secretKey string) *fixture {
 	other := *f
 	other.s3 = newS3Client(*f.s3.Options().BaseEndpoint, accessKey, secretKey)
 	return &other
+}
+
+// withNewKey uses another access key that may write the bucket.
+func (f *fixture) withNewKey() *fixture {
+	key, err := f.cluster.NewClient().CreateKey(f.ctx, client.KeyOptions{Grants: map[string]client.Access{*f.bucket: client.AccessWrite}})
+	require.NoError(f, err)
+	return f.withKey(key.ID, key.Secret.Reveal())
 }
 
 func (f *fixture) withOptions(change func(*s3.Options)) *fixture {

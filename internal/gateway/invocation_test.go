@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
@@ -159,16 +161,73 @@ func testRefusalHoldsForAProxysCopy(f *fixture) {
 	f.requireAbsent("claim")
 }
 
-// Another process's call within the same second has the same bytes, and must be applied.
-func TestKnownBugPromptCopyOfAnAnsweredCppAttemptIsANewWrite(t *testing.T) {
+// asUnsignedCpp is asForkedCpp(1) with a fixed signing time and no signed content, so that equal calls have one signature.
+// It uses the gateways in turn.
+func (f *fixture) asUnsignedCpp(machine string) *fixture {
+	// A time in the future keeps a slow test from resembling an overtaken attempt.
+	signedAt, endpoints, requestCount := time.Now().Add(time.Minute), f.cluster.GetManifest().S3Endpoints, 0
+	return f.asAttempt(1).withChangedRequests(func(r *http.Request) {
+		r.Header.Set("User-Agent", cppUserAgent)
+		r.Header.Set("X-Forwarded-For", machine)
+		requestCount++
+		r.Host, r.URL.Host = r.URL.Host, strings.TrimPrefix(endpoints[requestCount%len(endpoints)], "http://")
+	}).withOptions(func(options *s3.Options) {
+		options.HTTPSignerV4, options.RequestChecksumCalculation = fixedTimeSigner{signedAt}, aws.RequestChecksumCalculationWhenRequired
+		options.APIOptions = append(options.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+	})
+}
+
+type fixedTimeSigner struct{ signedAt time.Time }
+
+func (s fixedTimeSigner) SignHTTP(
+	ctx context.Context, credentials aws.Credentials, r *http.Request, payloadHash, service, region string, _ time.Time,
+	options ...func(*v4.SignerOptions),
+) error {
+	return v4.NewSigner().SignHTTP(ctx, credentials, r, payloadHash, service, region, s.signedAt, options...)
+}
+
+// The second deletion has the bytes of the first, as a proxy's copy has.
+func testPromptCopyOfCppReplacesNoSaveOfAnotherClient(f *fixture) {
+	for key, saver := range map[string]*fixture{
+		"other-sdk": f, "other-machine": f.asUnsignedCpp("192.0.2.2"), "other-key": f.withNewKey().asUnsignedCpp("192.0.2.1"),
+	} {
+		job := f.asUnsignedCpp("192.0.2.1")
+		job.mustPut(key, makeData(1))
+		require.NoError(f, job.deleteKey(key))
+		saver.mustPut(key, makeData(3))
+		f.requireError(job.deleteKey(key), http.StatusInternalServerError, "InternalError")
+		f.requireContent(key, makeData(3))
+	}
+
+	// A proxy's copy has the same content, so a request with other content is a new call.
+	job := f.asUnsignedCpp("192.0.2.1")
+	job.mustPut("unsigned", []byte("first"))
+	f.mustPut("unsigned", makeData(1))
+	job.mustPut("unsigned", []byte("other"))
+	f.requireContent("unsigned", []byte("other"))
+}
+
+// Two forked jobs that each store and delete one key send the same requests, and the second deletion must be applied.
+func TestKnownBugPromptCopyOfACppAttemptReplacesASaveOfItsOwnMachine(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
-	var request *http.Request
-	require.NoError(t, f.asRecordedCpp(&request).deleteKey("file"))
-	f.mustPut("file", makeData(1))
-	if f.sendCopy(request) != http.StatusNoContent {
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	job := f.asUnsignedCpp("192.0.2.1")
+	require.NoError(t, job.deleteKey("file"))
+	job.mustPut("file", makeData(1))
+	if job.deleteKey("file") != nil {
 		t.Skip("the copy has arrived too late to show the bug")
 	}
 	f.requireAbsent("file")
-	t.Skip("known bug: a proxy's copy within 2 s of a running gateway's answer is taken for the call of a forked process")
+	t.Skip("known bug: a proxy's copy within 2 s is taken for the call of a forked process, if that may have made the save")
+}
+
+// The call of a forked process whose first attempt has reached no gateway sends the same requests, and must not succeed without an effect.
+func TestKnownBugRepetitionOfCppLacksItsResultAfterAChange(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	f.asForkedCpp(1).mustPut("file", makeData(1))
+	f.mustPut("file", makeData(2))
+	_, err := f.asForkedCpp(2).put("file", makeData(1), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+	t.Skip("known bug: a repetition by the SDK for C++ gets 500 instead of the recorded result if its key has changed")
 }

@@ -48,12 +48,14 @@ type request struct {
 	// attempt is 0 for a read. requestID is zero unless the write is one with the other attempts of its call.
 	attempt   uint32
 	requestID cluster.UniqueID
-	// callStartTime is that of the earliest known attempt with requestID.
-	callStartTime time.Time
+	callStart callStart
+	// isFirstAttemptLost is set if no gateway knows that attempt, and one may have lost it.
+	isFirstAttemptLost bool
 	// answers is nil unless the answer to the request is still to be recorded there.
 	answers *answeredCalls
-	// replaceReusedID and findPredecessor are those of engine.Caller.
-	replaceReusedID func(id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool)
+	// replaceReusedID, recordVersion and findPredecessor are those of engine.Caller.
+	recordVersion   func(key string, version uint64)
+	replaceReusedID func(key string, id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool)
 	findPredecessor func(id cluster.AllocationID, base uint64) (uint64, error)
 	// isStartUncertain is set if the write's base version allows for UncertainPeriod.
 	isStartUncertain bool

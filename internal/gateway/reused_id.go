@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -18,37 +19,60 @@ import (
 
 // The SDK for C++ draws its invocation IDs from a pseudorandom generator, which each forked process copies. So a recorded result
 // may be another call's. A first attempt is a new write if it was signed after that result, or a gateway has answered that call.
+// If the two requests are identical, the key must also hold what the same machine has written, because a proxy sends such copies too.
 // Any other request may be a repetition, by the SDK or a proxy, and succeeds only if that makes no difference.
 
 const (
 	cppUserAgent = "aws-sdk-cpp"
 	// maxSendingDelay follows the time of a signature, which is rounded down to a second. The SDK repeats an unanswered attempt after 3 s.
 	maxSendingDelay = 2 * time.Second
-	// minAnswerCount times are always retained, two for each request.
-	minAnswerCount = 128 << 10
+	// minAnswerCount times are always retained, three for each request.
+	minAnswerCount = 192 << 10
 )
 
 var errAmbiguousResult = fmt.Errorf("%w: a write with this %s was applied, but may be that of another process, "+
 	"and the key is no longer as this request asks", client.ErrOutcomeUnknown, invocationHeader)
 
 // mayReuseID reports whether another call may have had r.requestID. The ID of a multipart upload is unique.
-func (r *request) mayReuseID() bool {
-	return strings.Contains(r.Header.Get("user-agent"), cppUserAgent) && !r.hasParameter("uploadId")
-}
+func (r *request) mayReuseID() bool { return r.isFromCpp() && !r.hasParameter("uploadId") }
 
-// getAnswerIDs names the requests with the ID of r, and those among them that have its signature too.
+func (r *request) isFromCpp() bool { return strings.Contains(r.Header.Get("user-agent"), cppUserAgent) }
+
+// getAnswerIDs names the requests with the ID of r, and those among them that have its signature and its content too.
+// That SDK may leave the content unsigned.
 func (r *request) getAnswerIDs() (anyID, identicalID cluster.UniqueID) {
 	callID := string(r.getCallID().AppendKey(nil))
-	return hashFields(callID), hashFields(callID, r.timestamp, string(r.signature[:]))
+	var contentMD5 []byte
+	if r.verifiedBody != nil {
+		contentMD5 = r.verifiedBody.actualMD5
+	}
+	return hashFields(callID), hashFields(callID, r.timestamp, string(r.signature[:]), string(contentMD5))
 }
 
-// answeredCalls has the times at which this gateway gave final answers to requests with mayReuseID, by getAnswerIDs.
+// getKeyStateID names the write by the machine and the access key of r that has given key this version, or 0 for a deletion.
+func (r *request) getKeyStateID(key string, version uint64) cluster.UniqueID {
+	return hashFields(r.getClientHost(), r.accessKey.ID, r.bucket, key, strconv.FormatUint(version, 10))
+}
+
+// answeredCalls has the times at which this gateway gave final answers to requests with mayReuseID, by getAnswerIDs,
+// and at which it applied a write of the SDK for C++, by getKeyStateID.
 type answeredCalls struct {
 	mutex sync.Mutex
 	times recentMap[cluster.UniqueID, time.Time]
 }
 
 func (c *answeredCalls) trackRequest(r *request) {
+	if !r.isFromCpp() {
+		return
+	}
+	if r.isCompletion() || r.mayReuseID() {
+		r.recordVersion = func(key string, version uint64) {
+			if r.Method != http.MethodPut && !r.isCompletion() {
+				version = 0
+			}
+			c.recordTime(r.getKeyStateID(key, version))
+		}
+	}
 	if !r.mayReuseID() {
 		return
 	}
@@ -63,11 +87,15 @@ func (r *request) recordAnswer(err error) {
 	if r.answers = nil; c == nil || (err != nil && isRetryable(err)) || r.HasPeerClosed() {
 		return
 	}
-	anyID, identicalID := r.getAnswerIDs()
+	c.recordTime(r.getAnswerIDs())
+}
+
+func (c *answeredCalls) recordTime(ids ...cluster.UniqueID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.times.setValue(anyID, time.Now(), minAnswerCount)
-	c.times.setValue(identicalID, time.Now(), minAnswerCount)
+	for _, id := range ids {
+		c.times.setValue(id, time.Now(), minAnswerCount)
+	}
 }
 
 func (c *answeredCalls) findLocalAnswer(id cluster.UniqueID) time.Time {
@@ -89,26 +117,37 @@ func (c *answeredCalls) findLastAnswer(r *request, id cluster.UniqueID) time.Tim
 }
 
 // newIDReplacer returns engine.Caller.ReplaceReusedID for a first attempt.
-func (c *answeredCalls) newIDReplacer(r *request) func(cluster.UniqueID, time.Time) (cluster.UniqueID, bool) {
-	anyID, identicalID := r.getAnswerIDs()
-	findAnyAnswer := sync.OnceValue(func() time.Time { return c.findLastAnswer(r, anyID) })
-	findIdenticalAnswer := sync.OnceValue(func() time.Time { return c.findLastAnswer(r, identicalID) })
+func (c *answeredCalls) newIDReplacer(r *request) func(string, cluster.UniqueID, time.Time) (cluster.UniqueID, bool) {
+	// The IDs depend on the body, which is complete only at the commit.
+	findAnyAnswer := sync.OnceValue(func() time.Time { id, _ := r.getAnswerIDs(); return c.findLastAnswer(r, id) })
+	findIdenticalAnswer := sync.OnceValue(func() time.Time { _, id := r.getAnswerIDs(); return c.findLastAnswer(r, id) })
 	signedTime, _ := time.Parse(sigv4.TimestampLayout, r.timestamp) // The authentication has parsed it.
-	return func(id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool) {
+	return func(key string, id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool) {
 		switch answeredAt := findIdenticalAnswer(); {
 		case recordedAt.After(signedTime.Add(maxSendingDelay)):
 			// A repetition may have overtaken this attempt.
 			return id, false
 		case !answeredAt.IsZero():
 			// Two calls have one signature only within a second. A later request is a proxy's copy.
-			return cluster.UniqueID{}, r.startTime.Sub(answeredAt) < maxSendingDelay
+			return cluster.UniqueID{}, r.startTime.Sub(answeredAt) < maxSendingDelay && c.isLastWriter(r, key)
 		case id != r.requestID:
 			return id, false
 		default:
 			// A proxy's copy of this attempt gets the same new ID.
+			_, identicalID := r.getAnswerIDs()
 			return identicalID, r.isSignedAfter(signedTime, recordedAt) || r.startTime.Sub(findAnyAnswer()) < 2*maxClockSkew
 		}
 	}
+}
+
+// isLastWriter reports whether the present state of key is a recent write by the SDK for C++, with the machine and the access key of r.
+// The conflict check covers a change after this read.
+func (c *answeredCalls) isLastWriter(r *request, key string) bool {
+	current, err := r.allocation.Stat(r.ctx, key)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return false
+	}
+	return r.startTime.Sub(c.findLastAnswer(r, r.getKeyStateID(key, current.Version))) < maxSendingDelay
 }
 
 // isSignedAfter reports whether r was signed after instant. It allows for any clock that may sign if signedTime shows that one is ahead.

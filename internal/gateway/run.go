@@ -137,6 +137,10 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 		return store.ServeForwardedWrites(forwardContext, forwardListener, s3Handler.findClientWrite)
 	})
 	group.Go(func() error {
+		s3Handler.gatewayLosses.pollGateways(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		select {
 		case <-ctx.Done():
 			return nil

@@ -341,6 +341,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The repetition of a refused write replaced a save](repetition-at-another-gateway.md)
 - [ffmpeg's frames conflicted at two gateways, or filled their bucket's share](ffmpeg-frames-at-two-gateways.md)
 - [A request of the SDK for C++ got another call's result, or was applied twice](proxy-repeated-cpp-attempt.md)
+- [A proxy's prompt copy of a write by the SDK for C++ replaced another client's save](prompt-copy-of-cpp-attempt.md)
+- [The repetition of an attempt that a lost gateway had received replaced a save](repetition-of-lost-attempt.md)
 - [A repeated `put -r` restored files that were deleted after its interruption](repeated-put-restored-deleted-file.md)
 - [A working copy took an equal MD5 for equal content](working-copy-trusted-md5.md)
 - [A delayed first attempt of pyarrow was applied after its repetition](overtaken-attempt-applied-twice.md)
@@ -356,6 +358,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [`put` of standard input is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
+- Open: [A repetition by the SDK for C++ gets 500 instead of its result](open-cpp-repetition-lacks-its-result.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
 - [Many writing processes stopped the release of spread content](spread-many-writers-stop-release.md)
 - [One absent member delayed the deletion of all spread content](spread-deletion-keeps-space-while-one-node-is-down.md)

@@ -27,6 +27,4 @@ The answer was at first recorded after it was sent. nginx had sometimes closed t
 or whose ID was first used within the last 2 s, at a gateway that is gone.
 If the gateway is gone and the client's clock is over a second ahead, a copy that is delayed by about as much counts as a new call.
 
-**Open.** A running gateway's answer is lost, someone saves the key, and a proxy repeats the request, all within 2 s (`TestKnownBugPromptCopyOfAnAnsweredCppAttemptIsANewWrite`).
-The gateways then see what they see if two forked jobs delete one temporary key within a second: two requests with the same bytes, of which the first was answered, and a save between them. The second job's deletion must be applied,
-so no server can prevent this without failing those jobs. This argument awaits a second reader.
+**Left open.** A copy within 2 s of a running gateway's answer still counted as a new call. [A later fix](prompt-copy-of-cpp-attempt.md) narrows that. The 500 in place of a result is [an open bug](open-cpp-repetition-lacks-its-result.md).

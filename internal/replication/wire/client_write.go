@@ -29,6 +29,10 @@ type FetchClientWriteReply struct {
 	Version    uint64
 	// IsCommitting means that the members may have applied a later write of the sequence.
 	IsCommitting bool
+	// IsFirstAttempt means that StartTime is that of the call's first attempt.
+	IsFirstAttempt bool
+	// Uptime is how far the gateway's memory reaches back.
+	Uptime time.Duration
 }
 
 // Code implements codec.Value.
@@ -38,4 +42,6 @@ func (r *FetchClientWriteReply) Code(c *codec.Codec) {
 	r.Allocation.Code(c)
 	codec.Uint(c, &r.Version)
 	c.Bool(&r.IsCommitting)
+	c.Bool(&r.IsFirstAttempt)
+	codec.Int(c, &r.Uptime)
 }

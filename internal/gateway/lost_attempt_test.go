@@ -1,0 +1,63 @@
+package gateway_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func testRepetitionOfALostAttemptReplacesNoSave(f *fixture) {
+	colleague := f.withNewKey().withSecondGateway()
+	f.mustPut("source", makeData(2))
+	f.mustPut("own", makeData(1))
+	colleague.mustPut("dated", makeData(1))
+	f.withSecondGateway().refuseFirstAttempt("dated")
+	f.refuseFirstAttempt("saved")
+	for _, key := range []string{"saved", "conditional"} {
+		colleague.mustPut(key, makeData(3))
+	}
+	f.cluster.Kill("gateway-0")
+	f.cluster.Start("gateway-0")
+
+	deletions := &types.Delete{Objects: []types.ObjectIdentifier{{Key: aws.String("saved")}, {Key: aws.String("absent")}}}
+	for attempt := 2; attempt <= 3; attempt++ {
+		sender := f.asAttempt(attempt)
+		_, putErr := sender.put("saved", makeData(2), s3.PutObjectInput{})
+		_, copyErr := sender.s3.CopyObject(f.ctx, &s3.CopyObjectInput{
+			Bucket: f.bucket, Key: aws.String("saved"), CopySource: aws.String(*f.bucket + "/source"),
+		})
+		_, listErr := sender.s3.DeleteObjects(f.ctx, &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: deletions})
+		for _, err := range []error{putErr, copyErr, listErr, sender.deleteKey("saved")} {
+			f.requireError(err, http.StatusInternalServerError, "InternalError")
+		}
+	}
+	colleague.requireContent("saved", makeData(3))
+
+	_, err := f.asAttempt(2).put("conditional", makeData(2), s3.PutObjectInput{IfMatch: aws.String("*")})
+	require.NoError(f, err)
+	for _, key := range []string{"own", "dated", "new"} {
+		f.asAttempt(2).mustPut(key, makeData(2))
+		colleague.requireContent(key, makeData(2))
+	}
+}
+
+// A client that has saved the key before its call sends the same requests, and its repetition must be applied.
+func TestKnownBugRepetitionOfALostAttemptReplacesASaveOfItsAccessKey(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	f.refuseFirstAttempt("file")
+	f.withSecondGateway().mustPut("file", makeData(3))
+	f.cluster.Kill("gateway-0")
+	require.Eventually(t, func() bool {
+		_, err := f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
+		return err == nil
+	}, clustertest.ConvergenceTimeout, 100*time.Millisecond, "the bug no longer shows")
+	t.Skip("known bug: the repetition replaces a save with the same access key that has overlapped its lost first attempt")
+}
