@@ -35,9 +35,9 @@ func BenchmarkSequential(b *testing.B) {
 				}
 			})
 		}
-		for name, computeMD5 := range map[string]bool{"Put": false, "PutWithMD5": true} {
+		for name, skipsMD5 := range map[string]bool{"Put": false, "PutWithoutMD5": true} {
 			run(name, func() error {
-				_, err := allocation.Put(b.Context(), "file", bytes.NewReader(content), client.PutOptions{ComputeMD5: computeMD5})
+				_, err := allocation.Put(b.Context(), "file", bytes.NewReader(content), client.PutOptions{SkipMD5: skipsMD5})
 				return err
 			})
 		}

@@ -139,7 +139,7 @@ func (a *Allocation) openIf(
 
 // putCopy keeps the source's ETag without computing an MD5, because file returns only verified data.
 func putCopy(ctx context.Context, call engine.Call, file *File, target string, options *CopyOptions) (CopyResult, error) {
-	putOptions := PutOptions{Attributes: file.info.Attributes, Size: file.info.Size}
+	putOptions := PutOptions{Attributes: file.info.Attributes, Size: file.info.Size, SkipMD5: true}
 	if options.ReplaceAttributes {
 		putOptions.Attributes = options.Attributes
 	}

@@ -27,7 +27,7 @@ func testCopy(t *testing.T, f *clienttest.Fixture) {
 	for _, target := range []*clienttest.Fixture{f, createSecondFixture(f)} {
 		for _, size := range []int{0, 100, clienttest.StagedSize} {
 			path, content := fmt.Sprint("copy-", size), clienttest.MakeContent("copy", size)
-			source, err := f.PutBytes(ctx, "source", content, client.PutOptions{Attributes: attributes, ComputeMD5: true})
+			source, err := f.PutBytes(ctx, "source", content, client.PutOptions{Attributes: attributes})
 			require.NoError(t, err)
 			copyFile := func(options client.CopyOptions) (client.CopyResult, error) {
 				return target.CopyFrom(ctx, f.Allocation, "source", path, options)

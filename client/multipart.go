@@ -173,7 +173,7 @@ func (u *Upload) streamPart(
 	if length < options.Length {
 		return PartInfo{}, ErrInvalidRange
 	}
-	return u.putPart(ctx, call, number, file, &PutOptions{Size: length, ComputeMD5: true})
+	return u.putPart(ctx, call, number, file, &PutOptions{Size: length})
 }
 
 // CompleteOptions are the optional parameters of Complete.

@@ -149,8 +149,13 @@ func getError(_ any, err error) error { return err }
 func TestKnownBugLargeFileWithoutMD5CannotBeComparedByChecksum(t *testing.T) {
 	t.Parallel()
 	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
-	result, err := f.PutBytes(t.Context(), "file", make([]byte, clienttest.StagedSize), client.PutOptions{})
+	_, err := f.PutBytes(t.Context(), "file", make([]byte, clienttest.StagedSize), client.PutOptions{})
+	require.NoError(t, err)
+	edit, err := f.Edit(t.Context(), "file")
+	require.NoError(t, err)
+	require.NoError(t, getError(edit.WriteAt([]byte("header"), 0)))
+	result, err := edit.Commit(client.Condition{})
 	require.NoError(t, err)
 	require.Contains(t, result.ETag, "-", "the bug no longer shows")
-	t.Skip("known bug: the ETag is no MD5, so rclone --checksum compares only the sizes")
+	t.Skip("known bug: the ETag of a large file that was changed in place is no MD5, so rclone --checksum compares only the sizes")
 }

@@ -18,9 +18,11 @@ type PutOptions struct {
 	Attributes map[string]string
 	// Size, if positive, is the exact length of the body; any other is ErrSizeMismatch. The body is still read until io.EOF.
 	Size int64
-	// ComputeMD5 makes the ETag of a large file its MD5, as S3 does for a single PUT. That limits
-	// the upload to the speed of MD5 on one core. The ETag of a file up to 256 KiB is always its MD5.
-	// It is off by default for that reason. Set it if a reader compares the ETag with an MD5: journal/design-review.md.
+	// SkipMD5 gives a file above 256 KiB an ETag of the form "hex-1" instead of its MD5, so that the speed of MD5 on one core does not
+	// limit the upload. It is off by default because rclone --checksum then compares only sizes. Set it only if no such tool reads
+	// the file: journal/bugs/cli-files-without-md5.md.
+	SkipMD5 bool
+	// ComputeMD5 has no effect. It remains for programs from before that was the default.
 	ComputeMD5 bool
 	// BeforeCommit runs after the end of the body. It may change the attributes, or cancel the put with an error.
 	BeforeCommit func(*Content) error
@@ -29,7 +31,7 @@ type PutOptions struct {
 // Content summarizes a body that was read completely.
 type Content struct {
 	Size int64
-	// MD5 is nil for a large file without PutOptions.ComputeMD5.
+	// MD5 is nil for a large file with PutOptions.SkipMD5.
 	MD5 []byte
 	// Digest is that of FileInfo.
 	Digest string
@@ -89,7 +91,7 @@ func receiveBody(
 
 func (o *PutOptions) makeStream(ctx context.Context, call engine.Call, body io.Reader, findFreedBytes freedBytesFunc) engine.Stream {
 	return engine.Stream{
-		Reader: body, Size: o.Size, ComputeMD5: o.ComputeMD5,
+		Reader: body, Size: o.Size, ComputeMD5: !o.SkipMD5,
 		BeforeStaging: func() error { return checkQuota(ctx, call, o.Size, findFreedBytes) },
 	}
 }

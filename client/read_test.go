@@ -23,12 +23,12 @@ func testRoundTrip(t *testing.T, f *clienttest.Fixture) {
 	attributes := map[string]string{"content-type": "image/x-exr", "": "empty key"}
 	for _, size := range []int{0, 1, 8192, 8193, erasure.InlineLimit, erasure.InlineLimit + 1, erasure.StripeSize, clienttest.StagedSize} {
 		path, content := fmt.Sprint("size/\xff %", size), clienttest.MakeContent("content", size)
-		for _, options := range []client.PutOptions{{}, {Size: int64(size), ComputeMD5: true}} {
+		for _, options := range []client.PutOptions{{}, {Size: int64(size), SkipMD5: true}} {
 			options.Attributes = attributes
 			// The wrappers hide the length, and return io.EOF together with the last bytes.
 			result, err := f.Put(t.Context(), path, iotest.DataErrReader(iotest.HalfReader(bytes.NewReader(content))), options)
 			require.NoError(t, err)
-			if size <= erasure.InlineLimit || options.ComputeMD5 {
+			if size <= erasure.InlineLimit || !options.SkipMD5 {
 				require.Equal(t, fmt.Sprintf("%x", md5.Sum(content)), result.ETag)
 			} else {
 				require.Regexp(t, "^[0-9a-f]{32}-1$", result.ETag)

@@ -54,7 +54,7 @@ func testBeforeCommit(t *testing.T, f *clienttest.Fixture) {
 		require.ErrorIs(t, err, errChecksum)
 		f.RequireAbsent(path)
 
-		_, err = f.PutBytes(t.Context(), path, content, client.PutOptions{ComputeMD5: true, BeforeCommit: func(summary *client.Content) error {
+		_, err = f.PutBytes(t.Context(), path, content, client.PutOptions{BeforeCommit: func(summary *client.Content) error {
 			summary.Attributes["trailer"] = fmt.Sprintf("%d %x", summary.Size, summary.MD5)
 			return nil
 		}})

@@ -39,7 +39,7 @@ func makeSharingWrites(t *testing.T, c *clustertest.Cluster, allocation *client.
 		},
 		"s3-completion": func(target string, content []byte) func() error {
 			upload := createUpload(target)
-			part, err := upload.PutPart(ctx, 1, bytes.NewReader(content), client.PutOptions{ComputeMD5: true})
+			part, err := upload.PutPart(ctx, 1, bytes.NewReader(content), client.PutOptions{})
 			require.NoError(t, err)
 			uploadID := upload.GetInfo().ID
 			parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: &part.ETag}}}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // WithStartTime returns a handle whose writes count as having begun at startedAt, also if a lookup has delayed their calls.
@@ -64,6 +65,15 @@ func (c Call) ReadGroupTime(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	return c.engine.readGroupTime(ctx, entry.ID)
+}
+
+// ReadRevokedTime returns history.State.RevokedTime.
+func (c Call) ReadRevokedTime(ctx context.Context) (time.Time, error) {
+	answer, err := c.RunQuery(ctx, history.Query{Kind: history.QueryState})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(0, int64(answer.State.RevokedTime)), nil
 }
 
 func (e *Engine) readGroupTime(ctx context.Context, id cluster.AllocationID) (time.Time, error) {

@@ -32,7 +32,7 @@ func testEqualMD5IsNoEvidenceOfEqualContent(f *treeFixture) {
 			require.Zero(f, uploadScene(workingCopy, original+suffix))
 			first, err := f.allocation.Stat(f.Context(), tree+"/scene")
 			require.NoError(f, err)
-			options := client.PutOptions{ComputeMD5: true, Attributes: first.Attributes}
+			options := client.PutOptions{Attributes: first.Attributes}
 			second, err := f.allocation.PutBytes(f.Context(), tree+"/scene", []byte(storedPrefix+suffix), options)
 			require.NoError(f, err)
 			require.Equal(f, first.ETag, second.ETag)

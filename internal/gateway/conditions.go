@@ -64,14 +64,24 @@ func evaluateConditions(r *request, names *conditionHeaders, info *client.FileIn
 	return http.StatusOK
 }
 
-// isUnmodifiedSince sends a cache the file if its copy dates from the future. A wrong clock gave
-// the copy that time, and a later version has an earlier one.
 func isUnmodifiedSince(r *request, info *client.FileInfo, limit time.Time) bool {
-	isDownload := r.Method == http.MethodGet || r.Method == http.MethodHead
-	if isDownload && limit.After(time.Now()) {
+	if r.isWrite() {
+		return info.ModTime.Unix() <= limit.Unix()
+	}
+	return isCachedCopyCurrent(info.ModTime, limit, func() (time.Time, error) { return r.getHandle().BeginCall().ReadRevokedTime(r.ctx) })
+}
+
+// isCachedCopyCurrent trusts a cachedTime above modTime only if no wrong clock can have given it to an earlier file of the key.
+// In doubt it costs a download.
+func isCachedCopyCurrent(modTime, cachedTime time.Time, readRevokedTime func() (time.Time, error)) bool {
+	if cachedTime.After(time.Now()) || cachedTime.Unix() < modTime.Unix() {
 		return false
 	}
-	return info.ModTime.Unix() <= limit.Unix()
+	if cachedTime.Unix() == modTime.Unix() {
+		return true
+	}
+	revokedTime, err := readRevokedTime()
+	return err == nil && cachedTime.After(revokedTime)
 }
 
 // containsETag also accepts ETags without quotation marks, as S3 does.

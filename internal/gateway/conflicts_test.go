@@ -35,4 +35,12 @@ func testModifiedSinceTheFuture(f *fixture) {
 	data, _, err := f.get("file", s3.GetObjectInput{IfModifiedSince: aws.Time(time.Now().Add(20 * time.Minute))})
 	require.NoError(f, err)
 	require.Equal(f, "changed", string(data))
+
+	// Without a wrong clock, each later time that has passed gives 304.
+	_, output, err := f.get("file", s3.GetObjectInput{})
+	require.NoError(f, err)
+	laterTime := output.LastModified.Add(time.Second)
+	time.Sleep(time.Until(laterTime))
+	_, _, err = f.get("file", s3.GetObjectInput{IfModifiedSince: &laterTime})
+	f.requireError(err, http.StatusNotModified, "NotModified")
 }

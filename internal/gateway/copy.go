@@ -170,7 +170,7 @@ func (c *partCopy) copyVersion(r *request, source *client.Allocation, file *clie
 		options := client.CopyPartOptions{Source: client.Condition{IfVersion: info.Version}, Offset: offset, Length: length}
 		return c.upload.CopyPart(r.ctx, c.number, source, c.source.key, options)
 	}
-	options := client.PutOptions{Size: length, ComputeMD5: true}
+	options := client.PutOptions{Size: length}
 	body := attachChecksum(checksumName, file, &options)
 	return c.upload.PutPart(r.ctx, c.number, body, options)
 }

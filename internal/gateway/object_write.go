@@ -44,7 +44,7 @@ func (r *request) putPayload(body *payload, options client.PutOptions) (client.W
 
 // makePutOptions returns the options that verify the payload before the commit, and store its checksum.
 func (p *payload) makePutOptions() client.PutOptions {
-	return client.PutOptions{Size: max(p.size, 0), ComputeMD5: true, BeforeCommit: func(content *client.Content) error {
+	return client.PutOptions{Size: max(p.size, 0), BeforeCommit: func(content *client.Content) error {
 		err := p.verify(content.MD5)
 		if p.checksum.name != "" {
 			content.Attributes[p.checksum.name] = p.checksum.expected

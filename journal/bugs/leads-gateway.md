@@ -36,7 +36,7 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | An SDK's final 503 can follow an applied attempt, and its repetition replaces a later save | [Three attempts failed](sdk-repetition.md); known issues | Ran both, with the AWS CLI and boto3 |
 | A proxy hides that a client has abandoned its write | [No fix possible](abandoned-s3-write.md); a known issue | Ran with nginx, whose default does not hide it |
 | DeleteBucket of an emptied bucket destroys its earlier versions | Stands, by design | Ran: 204. It needs an admin key. A refusal would fail `aws s3 rb --force` for the whole retention, and S3 has no call here to delete versions. The manual now says so |
-| A cache with a future `Last-Modified` of release 0.1.0 gets a wrong 304 | Already fixed until that time arrives; then no fix possible, and a known issue | Ran `TestS3/modified-since-the-future`, and `s3_future_last_modified_validates_stale_copy`, which assumes the cached time. Afterwards the request equals that of a client which asks about a later time, and must get 304 |
+| A cache with a future `Last-Modified` of release 0.1.0 gets a wrong 304 | Already fixed until that time arrives; then [fixed in part](future-last-modified.md) | Ran `TestS3/modified-since-the-future`, and `s3_future_last_modified_validates_stale_copy`, which assumes the cached time. Afterwards the request equals that of a client which asks about a later time, and must get 304 |
 | A copied range's ETag is not its MD5 | Stands, documented | Ran. The MD5 would need a read of every copied part |
 | Without `--domain`, a virtual-host request reaches another bucket | [Fixed in part](misread-s3-requests.md); an attempt at the rest failed, a known issue | Ran (`s3_virtual_host_request_is_read_as_path_style`) |
 | A restart of a gateway fails long transfers | [Already fixed](s3-transfer-timeouts.md) | Ran its script. The systemd unit [no longer limits](../contradictions.md) the wait |

@@ -28,6 +28,9 @@ var _ = registerMutants([]mutant{
 	{"pruned-change-counts-as-idle", "internal/replication/history.TestOnlyPrunedVersionsWithoutAChangeAreIdle", []edit{
 		{"replication/history/summaries.go", "a.state.IdleRecordCount = 0", "_ = version"},
 	}},
+	{"future-time-is-not-revoked", "internal/replication/history.TestReplacementOfAFileFromTheFutureRevokesItsTime", []edit{
+		{"replication/history/paths.go", "max(a.state.RevokedTime, uint64(file.Time))", "0"},
+	}},
 	{"range-write-ignores-md5", "internal/replication/history.TestRangeWriteTakesOnlyAMarkedMD5", []edit{
 		{"replication/history/ranges.go", "PartCount == WholeFilePartCount", "PartCount == 0"},
 	}},

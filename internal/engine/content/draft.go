@@ -30,6 +30,7 @@ type Draft struct {
 	sealedBytes, writtenBytes, retainedSize int64
 	// spareHoleCount is the number of long holes that writes may add before CheckWrite counts them again.
 	spareHoleCount int
+	prefixMD5      prefixMD5
 }
 
 // piece maps [start, end) of the file to the bytes at sourceOffset of either segment or version.
@@ -92,6 +93,8 @@ func (d *Draft) listPieces(start, end int64) (pieces []piece) {
 
 // PunchHole makes [start, end) read as zeros, and keeps the size.
 func (d *Draft) PunchHole(start, end int64) {
+	// Each change of a piece passes here.
+	d.prefixMD5.recordChange(start)
 	for _, overlapped := range d.listPieces(start, end) {
 		d.pieces.Delete(overlapped)
 		if overlapped.start < start {
@@ -156,6 +159,15 @@ func (d *Draft) WaitForSpace(ctx context.Context) error {
 
 // WriteAt stores data at offset. After an error, any part of data may be stored.
 func (d *Draft) WriteAt(data []byte, offset int64) error {
+	d.prefixMD5.recordChange(offset)
+	err := d.storeData(data, offset)
+	if err == nil {
+		d.prefixMD5.recordWrite(data, offset)
+	}
+	return err
+}
+
+func (d *Draft) storeData(data []byte, offset int64) error {
 	end := offset + int64(len(data))
 	// A program that rewrites one range many times, such as an index, then uploads it once.
 	if found := d.listPieces(offset, end); len(found) == 1 && d.open != nil && found[0].segment == d.open {

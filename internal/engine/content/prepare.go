@@ -38,6 +38,7 @@ func (d *Draft) Prepare(ctx context.Context, shared *Version) (*Prepared, error)
 	if d.size <= erasure.InlineLimit && sharedBytes <= max(maxResentBytes, d.size/2) {
 		return d.prepareInlineFile(ctx)
 	}
+	sum, hasMD5 := d.prefixMD5.findSum(d.size)
 	for _, found := range pieces {
 		if found.version != nil && found.version != shared {
 			if err := d.rewriteRange(ctx, found.start, found.end); err != nil {
@@ -51,7 +52,18 @@ func (d *Draft) Prepare(ctx context.Context, shared *Version) (*Prepared, error)
 	if d.size <= erasure.InlineLimit {
 		return d.prepareSmallRanges(ctx)
 	}
-	return d.prepareRanges(ctx)
+	prepared, err := d.prepareRanges(ctx)
+	if err == nil && hasMD5 {
+		prepared.setMD5(sum)
+	}
+	return prepared, err
+}
+
+// setMD5 makes sum, which is that of the whole content, the file's ETag.
+func (p *Prepared) setMD5(sum [md5.Size]byte) {
+	if p.Body.Content.ETag = (history.ETag{MD5: sum}); p.Pieces != nil {
+		p.Body.Content.ETag.PartCount = history.WholeFilePartCount
+	}
 }
 
 // prepareSmallRanges also reads the unchanged ranges, because the ETag of a small file is its MD5.
@@ -64,9 +76,7 @@ func (d *Draft) prepareSmallRanges(ctx context.Context) (*Prepared, error) {
 	if err != nil {
 		return nil, err
 	}
-	if prepared.Body.Content.ETag = (history.ETag{MD5: md5.Sum(data)}); prepared.Pieces != nil {
-		prepared.Body.Content.ETag.PartCount = history.WholeFilePartCount
-	}
+	prepared.setMD5(md5.Sum(data))
 	return prepared, nil
 }
 

@@ -24,7 +24,7 @@ func (u *Upload) StoreContent(
 		return result, err
 	}
 	// Without an MD5, rclone --checksum compares only the sizes.
-	options := client.PutOptions{Condition: condition, ComputeMD5: true}
+	options := client.PutOptions{Condition: condition}
 	var metadata posixattr.Metadata
 	putContext := ctx
 	if file.Local == nil {

@@ -161,7 +161,7 @@ func (u *Upload) uploadFile(ctx context.Context, target *client.Allocation, file
 	stored := &plan.Stored{Path: u.GetStoredPath(file), Mode: metadata.Mode}
 	// With Size, the client refuses a file that grows or shrinks. Without an MD5, rclone --checksum compares only the sizes.
 	options := client.PutOptions{
-		Condition: u.makeCondition(file), Size: file.Local.Size, ComputeMD5: true,
+		Condition: u.makeCondition(file), Size: file.Local.Size,
 		Attributes: metadata.EncodeForNewContent(stored.Path, cmp.Or(file.Stored, stored).Attributes),
 		BeforeCommit: func(sent *client.Content) error {
 			stored.Digest = sent.Digest

@@ -68,6 +68,9 @@ func (a *applier) supersedeFile(path string, file *File) (pruneWork int) {
 	a.setValue(key, value)
 	a.countSupersededExtents(file.Extents)
 	a.state.LastSupersedeVersion = a.version
+	if a.hasFormat(4) && file.Time > max(a.state.Time, 0) {
+		a.state.RevokedTime = max(a.state.RevokedTime, uint64(file.Time))
+	}
 	a.countRetainedBytes(file.Size)
 	a.state.ExtentListBytes += a.measureExtentList(file)
 	return len(key) + len(value) + 2*keyWork*(1+len(file.Extents))

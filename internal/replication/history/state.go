@@ -112,6 +112,9 @@ type State struct {
 	IsRecounted bool
 	// ExtentListBytes is the space of the long extent lists of earlier versions, as bytes of content. An answer adds it to Usage.
 	ExtentListBytes uint64
+	// RevokedTime is the highest File.Time that was ahead of Time when its file was replaced or deleted, in Unix nanoseconds.
+	// A path may have changed after a time up to it, although its file has an earlier one.
+	RevokedTime uint64
 }
 
 // Code implements codec.Value.
@@ -132,6 +135,7 @@ func (s *State) Code(c *codec.Codec) {
 		fields.CodeUint(21, &s.IdleRecordCount)
 		fields.CodeFlag(22, &s.IsRecounted)
 		fields.CodeUint(23, &s.ExtentListBytes)
+		fields.CodeUint(30, &s.RevokedTime)
 	}
 	fields.End()
 	codec.Int(c, &s.Time)

@@ -56,3 +56,18 @@ func TestDeletedAllocationRecordsNoTimeStep(t *testing.T) {
 	r.commitAtTime(10*time.Minute, true)
 	require.Empty(t, loadTimeSteps(r.store, keyBuilder{r.machine.allocation}, 0))
 }
+
+func TestReplacementOfAFileFromTheFutureRevokesItsTime(t *testing.T) {
+	r := newTestReplica(t)
+	commitAtHour := func(hour time.Duration, change Change) time.Duration {
+		r.time = int64(hour * time.Hour)
+		r.commitChanges(change)
+		return time.Duration(r.runQuery(Query{Kind: QueryState}).State.RevokedTime)
+	}
+	commitAtHour(1, makePut("past", "first"))
+	commitAtHour(10, makePut("replaced", "first"))
+	commitAtHour(20, makePut("deleted", "first"))
+	require.Zero(t, commitAtHour(2, makePut("past", "second")))
+	require.Equal(t, 10*time.Hour, commitAtHour(2, makePut("replaced", "second")))
+	require.Equal(t, 20*time.Hour, commitAtHour(3, makeDelete("deleted")))
+}

@@ -85,7 +85,7 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 }
 
 func makePutOptions(value record.Value, condition client.Condition) client.PutOptions {
-	return client.PutOptions{Condition: condition, ComputeMD5: !isOpaque(value.ID), Attributes: makeAttributes(metadataPrefix, value)}
+	return client.PutOptions{Condition: condition, SkipMD5: isOpaque(value.ID), Attributes: makeAttributes(metadataPrefix, value)}
 }
 
 // putValue uses Put or PutBytes. It then erases the content, which corrupts the file if the client has retained it.

@@ -1,6 +1,7 @@
 """A cached copy must not be validated after its object has changed. Release 0.1.0 could give it a Last-Modified in the future.
 
-Steps: assume such a time, 5 s ahead, for the cached copy. Overwrite the object, wait for that time, and send it as If-Modified-Since.
+Steps: assume such a time, 5 s ahead, for the cached copy. Overwrite the object, which leaves no record of that time, as an earlier
+release would. Then wait for that time, and send it as If-Modified-Since.
 Expected: status 200.
 CONTROL=1 sends the copy's ETag as If-None-Match.
 """
