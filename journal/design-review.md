@@ -22,7 +22,7 @@ The search for repeated lines found 187 pairs. One was real; the others were imp
 
 ## Switches that are off by default
 
-- `PutOptions.ComputeMD5` gives a large file the ETag that S3 tools verify. MD5 is sequential, so it limits an upload to one core's speed ([roofline.md](roofline.md)), and the fragments already have checksums.
+- (Since [the default](bugs/cli-files-without-md5.md).) `PutOptions.ComputeMD5` gives a large file the ETag that S3 tools verify. MD5 is sequential, so it limits an upload to one core's speed ([roofline.md](roofline.md)), and the fragments already have checksums.
 - `Settings.LastWriterWins` lets overlapping writes to one path both succeed, as in S3. One of them is then lost without an error, which is what the conflict check exists to prevent.
 
 ## Left as it is

@@ -1,13 +1,17 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
@@ -15,8 +19,12 @@ import (
 // A load balancer sends the requests of one client to any gateways. So a gateway whose decision depends on
 // an earlier request of that client asks all others, which answer from their memory.
 
-// clientWriteTimeout ends the wait for a gateway that hangs. It is well below the 3 s after which the SDK for C++ gives up.
-const clientWriteTimeout = time.Second
+const (
+	// clientWriteTimeout ends the wait for a gateway that hangs. It is well below the 3 s after which the SDK for C++ gives up.
+	clientWriteTimeout = time.Second
+	// downGatewayTimeout replaces it for a gateway that the controllers do not hear. That may still serve, or hang for days.
+	downGatewayTimeout = 250 * time.Millisecond
+)
 
 // ClientWrite is what one gateway knows about a client's write. The zero value means nothing.
 type ClientWrite struct {
@@ -43,41 +51,51 @@ type RemoteClientWrite struct {
 // ClientWriteFinder answers another gateway. It must not block.
 type ClientWriteFinder func(id cluster.UniqueID) ClientWrite
 
-// FetchClientWrites returns an answer for each other gateway that is up. It is zero without a reply within clientWriteTimeout.
-func (c Call) FetchClientWrites(ctx context.Context, id cluster.UniqueID) (writes []RemoteClientWrite) {
+// FetchClientWrites returns the answers of the other gateways. One that is up and does not reply in time has the zero answer.
+func (c Call) FetchClientWrites(ctx context.Context, id cluster.UniqueID) []RemoteClientWrite {
 	e := c.engine
 	defer c.recordWait(e.env.Clock.GetElapsed())
-	gateways, sentAt, pendingCount := e.control.ListCachedGateways(), time.Now(), 0
-	answers := make(chan RemoteClientWrite, len(gateways))
-	for _, gateway := range gateways {
-		if !gateway.Up || gateway.ID == cluster.GatewayID(e.credentials.Self.ID) {
-			continue
-		}
-		if pendingCount++; e.gateways.GetHealth(gateway.ID) == wire.HealthSilent {
-			answers <- RemoteClientWrite{}
-			continue
-		}
-		// That class has its own connection, so the request does not wait behind the writes of an overloaded gateway.
-		reply := new(wire.FetchClientWriteReply)
-		e.gateways.Call(gateway.ID, wire.ClassProbe, &wire.FetchClientWrite{ID: id}, reply, func(err error) {
-			if err != nil {
-				answers <- RemoteClientWrite{}
-			} else {
-				answers <- convertClientWrite(reply, sentAt, time.Now())
-			}
-		})
+	gateways := slices.DeleteFunc(slices.Clone(e.control.ListCachedGateways()), func(gateway cluster.Gateway) bool {
+		return gateway.IsRemoved || gateway.ID == cluster.GatewayID(e.credentials.Self.ID)
+	})
+	answers := make([]*RemoteClientWrite, len(gateways))
+	var calls sync.WaitGroup
+	for index := range gateways {
+		calls.Go(func() { answers[index] = e.fetchClientWrite(ctx, &gateways[index], id) })
 	}
-	ctx, cancel := context.WithTimeout(ctx, clientWriteTimeout)
-	defer cancel()
-	for range pendingCount {
-		select {
-		case write := <-answers:
-			writes = append(writes, write)
-		case <-ctx.Done():
-			writes = append(writes, RemoteClientWrite{})
+	calls.Wait()
+	var writes []RemoteClientWrite
+	for index, answer := range answers {
+		if answer != nil || gateways[index].Up {
+			writes = append(writes, *cmp.Or(answer, new(RemoteClientWrite)))
 		}
 	}
 	return writes
+}
+
+// fetchClientWrite returns nil without a reply.
+func (e *Engine) fetchClientWrite(ctx context.Context, gateway *cluster.Gateway, id cluster.UniqueID) *RemoteClientWrite {
+	if e.gateways.GetHealth(gateway.ID) == wire.HealthSilent {
+		return nil
+	}
+	timeout := clientWriteTimeout
+	if !gateway.Up {
+		timeout = downGatewayTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	write, _ := wait.ForCallback(ctx, func(done func(*RemoteClientWrite, error)) {
+		reply, sentAt := new(wire.FetchClientWriteReply), time.Now()
+		// That class has its own connection, so the request does not wait behind the writes of an overloaded gateway.
+		e.gateways.Call(gateway.ID, wire.ClassProbe, &wire.FetchClientWrite{ID: id}, reply, func(err error) {
+			if err != nil {
+				done(nil, err)
+			} else {
+				done(new(convertClientWrite(reply, sentAt, time.Now())), nil)
+			}
+		})
+	})
+	return write
 }
 
 func convertClientWrite(reply *wire.FetchClientWriteReply, sentAt, receivedAt time.Time) RemoteClientWrite {

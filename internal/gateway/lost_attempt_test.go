@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +48,33 @@ func testRepetitionOfALostAttemptReplacesNoSave(f *fixture) {
 		f.asAttempt(2).mustPut(key, makeData(2))
 		colleague.requireContent(key, makeData(2))
 	}
+}
+
+// Without the controllers, the resumed gateway stays down in the map, as one does that is cut off from them.
+func TestRepetitionAsksAGatewayThatIsMarkedDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	// Each key serves one try, because the other gateway needs a moment to hear the resumed one.
+	const keyCount = 60
+	for index := range keyCount {
+		f.refuseFirstAttempt(fmt.Sprint(index))
+	}
+	time.Sleep(overlapMargin)
+	for index := range keyCount {
+		f.withSecondGateway().mustPut(fmt.Sprint(index), makeData(3))
+	}
+	f.cluster.Pause("gateway-0")
+	require.Eventually(t, func() bool {
+		return strings.Contains(f.cluster.MustRun("gateways", "list"), "down")
+	}, clustertest.ConvergenceTimeout, 200*time.Millisecond)
+	f.cluster.Pause("controller-0")
+	f.cluster.Resume("gateway-0")
+	index := 0
+	require.Eventually(t, func() bool {
+		_, err := f.asAttempt(2).put(fmt.Sprint(index), makeData(2), s3.PutObjectInput{})
+		index++
+		return err != nil && strings.Contains(err.Error(), "OperationAborted")
+	}, keyCount*500*time.Millisecond, 500*time.Millisecond)
 }
 
 // A client that has saved the key before its call sends the same requests, and its repetition must be applied.
