@@ -160,7 +160,7 @@ func (c Call) BeginUndatedWrite(ctx context.Context, path string, from time.Time
 	return begun, nil
 }
 
-// findRecentSaveByOthers returns the version of the file at path, or 0 if that is absent, precedes from, or is known to be the handle's own.
+// findRecentSaveByOthers returns the version of the file at path, or 0 if that is absent, precedes from, or has the handle's author.
 func (c Call) findRecentSaveByOthers(ctx context.Context, id cluster.AllocationID, path string, from time.Time) (uint64, error) {
 	read, err := c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path, HasRange: true}})
 	if err != nil || read.Answer.File == nil {

@@ -110,13 +110,15 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 		caller.setRequest(&m.Operation)
 		result, err = c.submitMutation(ctx, m)
 	}
-	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
+	switch status, isStatus := errors.AsType[staging.StatusError](err); {
+	case isStatus:
 		err = ConvertStatus(history.Status(status))
-	} else if err == nil && result.Status != history.StatusOK {
+	case err != nil:
+	case result.Status != history.StatusOK:
 		err = convertResult(&m.Operation, &result)
-	} else if err == nil && result.IsRepetition {
+	case result.IsRepetition:
 		err = newAlreadyAppliedError(&result)
-	} else if err == nil && caller.RecordVersion != nil {
+	case caller.RecordVersion != nil:
 		caller.RecordVersion(path, result.GetFileVersion())
 	}
 	return result, err

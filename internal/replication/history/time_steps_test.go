@@ -59,8 +59,8 @@ func TestDeletedAllocationRecordsNoTimeStep(t *testing.T) {
 
 func TestReplacementOfAFileFromTheFutureRevokesItsTime(t *testing.T) {
 	r := newTestReplica(t)
-	commitAtHour := func(hour time.Duration, change Change) time.Duration {
-		r.time = int64(hour * time.Hour)
+	commitAtHour := func(hour int64, change Change) time.Duration {
+		r.time = hour * int64(time.Hour)
 		r.commitChanges(change)
 		return time.Duration(r.runQuery(Query{Kind: QueryState}).State.RevokedTime)
 	}
