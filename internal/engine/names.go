@@ -55,8 +55,10 @@ func (h *Handle) runResolved(ctx context.Context, access api.Access, action func
 const (
 	// namingTimeout bounds the wait for members that are down or refuse, as they do while they wait for a hung controller.
 	namingTimeout = 4 * time.Second
-	// slowNamingTimeout bounds the wait for members that are up, and have yet to answer.
-	slowNamingTimeout   = 20 * time.Second
+	// slowNamingTimeout bounds the wait for members that answer pings, and have yet to store the name.
+	slowNamingTimeout = 20 * time.Second
+	// maxNamingSilence is how long such a member may answer no ping, as on a busy machine.
+	maxNamingSilence    = 3 * time.Second
 	namingRetryInterval = 100 * time.Millisecond
 )
 
@@ -72,7 +74,7 @@ func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) er
 	if e.control.LoadGroupOf(ctx, entry.ID) != nil {
 		return errNameNotStored
 	}
-	return collectNameHolders(ctx, func(slot cluster.Slot, done func(error)) (isUp func() bool) {
+	return collectNameHolders(ctx, func(slot cluster.Slot, done func(error)) (getHealth func() wire.Health) {
 		group := e.control.GetGroup(entry.ID.Group)
 		if group == nil {
 			done(errNameNotStored)
@@ -80,9 +82,11 @@ func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) er
 		}
 		id, reply := group.Members[slot].Node, new(wire.StatusReply)
 		e.nodes.Call(id, wire.ClassForeground, request, reply, func(err error) { done(wire.GetReplyError(reply.Status, err)) })
-		return func() bool {
-			node := e.control.GetMap().Nodes[id]
-			return node != nil && node.Up
+		return func() wire.Health {
+			if node := e.control.GetMap().Nodes[id]; node == nil || !node.Up {
+				return wire.HealthDown
+			}
+			return e.nodes.GetHealth(id)
 		}
 	})
 }
@@ -100,8 +104,14 @@ func (e *Engine) ConfirmName(ctx context.Context, name string) error {
 	}
 }
 
-// nameSender sends the name to one slot, and calls done once. isUp may be nil, and says whether the answer is worth a longer wait.
-type nameSender func(slot cluster.Slot, done func(error)) (isUp func() bool)
+// nameSender sends the name to one slot, and calls done once. getHealth may be nil.
+type nameSender func(slot cluster.Slot, done func(error)) (getHealth func() wire.Health)
+
+type pendingNaming struct {
+	getHealth func() wire.Health
+	// responsiveAt is the last time at which the member was neither silent nor down, or zero.
+	responsiveAt time.Time
+}
 
 // collectNameHolders repeats each slot's request on its own, so that a silent member delays no other.
 func collectNameHolders(ctx context.Context, send nameSender) error {
@@ -114,15 +124,15 @@ func collectNameHolders(ctx context.Context, send nameSender) error {
 	startTime, ticker := time.Now(), time.NewTicker(namingRetryInterval)
 	defer ticker.Stop()
 	// Each slot has at most one request, so done never blocks.
-	answers, pending, isStored := make(chan answer, cluster.MemberCount), map[cluster.Slot]func() bool{}, map[cluster.Slot]bool{}
+	answers, pending, isStored := make(chan answer, cluster.MemberCount), map[cluster.Slot]*pendingNaming{}, map[cluster.Slot]bool{}
 	for isRetryDue := true; len(isStored) < cluster.WriteQuorum; {
 		isLate := time.Since(startTime) >= namingTimeout
 		for slot := range cluster.Slot(cluster.MemberCount) {
 			if _, isPending := pending[slot]; isRetryDue && !isPending && !isStored[slot] && !isLate {
-				pending[slot] = send(slot, func(err error) { answers <- answer{slot, err} })
+				pending[slot] = &pendingNaming{getHealth: send(slot, func(err error) { answers <- answer{slot, err} })}
 			}
 		}
-		if isLate && len(isStored)+countUpMembers(pending) < cluster.WriteQuorum {
+		if responsiveCount := pollResponsiveMembers(pending); isLate && len(isStored)+responsiveCount < cluster.WriteQuorum {
 			return errNameNotStored
 		}
 		select {
@@ -140,9 +150,13 @@ func collectNameHolders(ctx context.Context, send nameSender) error {
 	return nil
 }
 
-func countUpMembers(pending map[cluster.Slot]func() bool) (count int) {
-	for _, isUp := range pending {
-		if isUp != nil && isUp() {
+// pollResponsiveMembers updates responsiveAt, and counts the members whose answers are worth a longer wait.
+func pollResponsiveMembers(pending map[cluster.Slot]*pendingNaming) (count int) {
+	for _, naming := range pending {
+		if naming.getHealth != nil && naming.getHealth() < wire.HealthSilent {
+			naming.responsiveAt = time.Now()
+		}
+		if time.Since(naming.responsiveAt) < maxNamingSilence {
 			count++
 		}
 	}

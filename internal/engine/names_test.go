@@ -28,7 +28,7 @@ func TestNamingNeedsAWriteQuorum(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
-			err := collectNameHolders(t.Context(), func(slot cluster.Slot, done func(error)) func() bool {
+			err := collectNameHolders(t.Context(), func(slot cluster.Slot, done func(error)) func() wire.Health {
 				switch {
 				case slot < testCase.downCount:
 				case time.Since(startTime) < testCase.refusalDuration:
@@ -36,7 +36,43 @@ func TestNamingNeedsAWriteQuorum(t *testing.T) {
 				default:
 					time.AfterFunc(testCase.delay, func() { done(nil) })
 				}
-				return func() bool { return slot >= testCase.downCount }
+				return func() wire.Health {
+					if slot < testCase.downCount {
+						return wire.HealthDown
+					}
+					return wire.HealthUp
+				}
+			})
+			require.Equal(t, testCase.expected, err, name)
+			require.LessOrEqual(t, time.Since(startTime), testCase.maxDuration, name)
+		})
+	}
+}
+
+func TestNamingEndsOnlyAfterALongSilence(t *testing.T) {
+	const answerDelay = 2 * namingTimeout
+	for name, testCase := range map[string]struct {
+		// Four members answer no ping from silenceStart to silenceEnd.
+		silenceStart, silenceEnd, maxDuration time.Duration
+		expected                              error
+	}{
+		"cut off": {silenceStart: time.Second / 4, silenceEnd: time.Hour, maxDuration: 5 * time.Second, expected: errNameNotStored},
+		"busy":    {silenceStart: namingTimeout - time.Second, silenceEnd: namingTimeout + time.Second, maxDuration: answerDelay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			err := collectNameHolders(t.Context(), func(slot cluster.Slot, done func(error)) func() wire.Health {
+				if slot < cluster.DataCount {
+					done(nil)
+					return nil
+				}
+				time.AfterFunc(max(answerDelay, testCase.silenceEnd), func() { done(nil) })
+				return func() wire.Health {
+					if elapsed := time.Since(startTime); elapsed >= testCase.silenceStart && elapsed < testCase.silenceEnd {
+						return wire.HealthSilent
+					}
+					return wire.HealthSlow
+				}
 			})
 			require.Equal(t, testCase.expected, err, name)
 			require.LessOrEqual(t, time.Since(startTime), testCase.maxDuration, name)
