@@ -59,6 +59,8 @@ type controller struct {
 	removalMutex sync.Mutex
 
 	addressChanges addressChanges
+	// earlierBuildWaitEnd is nil until checkBuildMayStart has first delayed a process.
+	earlierBuildWaitEnd atomic.Pointer[time.Time]
 	// failedNodes marks the nodes that the reconciler found to be removed or past the timeout in its last step.
 	failedNodes atomic.Pointer[map[cluster.NodeID]bool]
 	// overfilledNodes marks the nodes that a recent copy has filled.

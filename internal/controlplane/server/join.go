@@ -17,7 +17,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-func (c *controller) joinCluster(ctx context.Context, _ caller, request *api.JoinRequest) (*api.JoinReply, error) {
+func (c *controller) joinCluster(ctx context.Context, from caller, request *api.JoinRequest) (*api.JoinReply, error) {
 	if request.Role != security.RoleNode && request.Role != security.RoleGateway {
 		return nil, api.NewError(api.ErrPermission, "role %.40q cannot join", request.Role)
 	}
@@ -40,6 +40,9 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *api.Joi
 		if _, err := c.addVerifier(ctx, recovery.Call{Node: cluster.NodeID(known.ID)}); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.checkBuildMayStart(from, state.ProcessName{Role: request.Role, Name: request.Name}); err != nil {
+		return nil, err
 	}
 	id, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (uint32, error) { return c.recordJoin(t, request) })
 	if err != nil {
@@ -99,6 +102,9 @@ func (c *controller) isRunning(t *state.Transaction, p state.Process) bool {
 // confirmCertificate also refuses a certificate that a recovery did not list as replaced, so that its holder obtains a new one.
 // A state that may be old does not judge: its nodes must be heard before any of them can join.
 func (c *controller) confirmCertificate(_ context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
+	if err := c.checkBuildMayStart(from, state.ProcessName{Role: from.Role, Name: from.Name}); err != nil {
+		return nil, err
+	}
 	isReplaced := etcdmember.ReadState(c.mirror, func(s *state.State) bool {
 		return recovery.ReplaceCertificate.IsPermitted(s) &&
 			errors.Is(recovery.AdoptCertificate(state.NewTransaction(s, nil), from.Peer), api.ErrCertificateReplaced)

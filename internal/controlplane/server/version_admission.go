@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 
@@ -34,6 +35,25 @@ func checkBuild(s *state.State, own cluster.Build, caller state.ProcessName, bui
 		return nil
 	}
 	return state.CheckClusterVersion(subject, build, version)
+}
+
+// checkBuildMayStart precedes the answer after which a process changes its data directory. The state may have lost a raise of the
+// cluster version, so an earlier build waits until the running nodes have had time to show that. It cannot wait for the
+// verification, which may need that build's own nodes.
+func (c *controller) checkBuildMayStart(from caller, name state.ProcessName) error {
+	return etcdmember.ReadState(c.mirror, func(s *state.State) error {
+		// requireCompatibleBuild may have read a mirror that was behind.
+		if err := checkBuild(s, wire.GetBuild(), name, from.build); err != nil {
+			return err
+		}
+		if from.build.MaxVersion < wire.MaxVersion && !recovery.RaiseVersion.IsPermitted(s) {
+			c.earlierBuildWaitEnd.CompareAndSwap(nil, new(time.Now().Add(recoveryQuietPeriod)))
+			if time.Now().Before(*c.earlierBuildWaitEnd.Load()) {
+				return api.NewError(api.ErrUnavailable, "the controllers wait for the nodes to show the cluster version")
+			}
+		}
+		return nil
+	})
 }
 
 // requireCompatibleBuild refuses an incompatible caller before its request can have an effect.

@@ -25,9 +25,14 @@ const earlierBuild = `{"release":"0.2.0-old","min_wire_version":2,"max_wire_vers
 
 // callAsEarlierRelease returns the refusal of a request from earlierBuild.
 func callAsEarlierRelease(t *testing.T, config *tls.Config, method, url string, body any) *api.Error {
+	return callAsBuild(t, earlierBuild, config, method, url, body)
+}
+
+// callAsBuild returns an error without a code if the request succeeds.
+func callAsBuild(t *testing.T, build string, config *tls.Config, method, url string, body any) *api.Error {
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(state.EncodeRecord(body)))
 	require.NoError(t, err)
-	request.Header.Set(api.BuildHeader, earlierBuild)
+	request.Header.Set(api.BuildHeader, build)
 	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}).Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
