@@ -9,21 +9,15 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/health"
-	"github.com/picoleta/ostraka/internal/controlplane/state"
-	"github.com/picoleta/ostraka/internal/testing/statetest"
 )
 
 func TestKnownBugStoredConflictFreezesItsGroup(t *testing.T) {
-	s := statetest.NewStateWithRemovedMember(t, 0)
-	conflicting, repaired := *s.Groups[1], *s.Groups[1]
-	conflicting.ConflictingNodes = []string{"spare"}
-	statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { pending.PutGroup(conflicting) })
-	repaired.AdmitMember(cluster.SlotHolder{Node: 1, Slot: 0})
-	s.Header.VerifiedTerm = s.StartTerm
-	step := Step{View: s.CopyTopology(), Updated: map[cluster.GroupID]*cluster.Group{1: &repaired}}
-	require.NoError(t, step.StoreConfirmed(state.NewTransaction(s, nil)))
+	step, _ := newConflictingStep()
+	step.stopMember(0, true)
+	step.View.Nodes[2].State, step.ShouldRebalance = cluster.NodeDraining, true
+	step.Plan()
 	require.Empty(t, step.Updated, "the bug no longer shows")
-	t.Skip("known bug: no member of a group changes while it has a conflict that the format 2 release stored")
+	t.Skip("known bug: a group with a conflict replaces only removed members")
 }
 
 func TestKnownBugNoNodeProbesANodeWithoutASlot(t *testing.T) {

@@ -76,16 +76,13 @@ func (s *Step) Plan() {
 		evidence := s.Evidence.Groups[id]
 		group, summary := *evidence.Group, evidence.Summarize()
 		group.Joining &^= summary.Voting
-		// A former member may have the last fragments of a running upload.
-		summary.Complete &^= evidence.FindIncompleteStaging()
-		s.releaseFormerMembers(&group, summary.Complete)
-		s.endHandover(&group, evidence)
-		s.cancelObsoleteCopy(&group, evidence)
-		if failed := s.View.SelectSlots(&group, s.isFailed); failed != 0 {
-			s.replaceMembers(&group, failed, summary)
-		}
-		if group.Epoch == evidence.Group.Epoch {
-			s.advanceMove(&group, evidence, summary)
+		switch {
+		case len(group.ConflictingNodes) == 0:
+			s.planChanges(&group, evidence, summary)
+		case group.IsHandingOver():
+			continue
+		default:
+			s.planConflictingGroup(&group, summary)
 		}
 		if !reflect.DeepEqual(&group, evidence.Group) {
 			s.Updated[id] = &group
@@ -96,7 +93,7 @@ func (s *Step) Plan() {
 	}
 	for _, move := range s.getPlanner().PlanRebalancing(func(id cluster.NodeID) bool { return s.settled[id] }) {
 		// The planner takes a group for settled as soon as it has chosen the replacements.
-		if s.Updated[move.Group] != nil {
+		if s.Updated[move.Group] != nil || len(s.View.Groups[move.Group].ConflictingNodes) > 0 {
 			continue
 		}
 		if evidence := s.Evidence.Groups[move.Group]; evidence != nil && isNeededForSaves(move.Target.Slot, evidence, evidence.Summarize()) {
@@ -106,6 +103,43 @@ func (s *Step) Plan() {
 		s.startCopy(&group, move.Target)
 		s.Updated[move.Group] = &group
 	}
+}
+
+func (s *Step) planChanges(group *cluster.Group, evidence *health.GroupEvidence, summary health.GroupSummary) {
+	// A former member may have the last fragments of a running upload.
+	summary.Complete &^= evidence.FindIncompleteStaging()
+	s.releaseFormerMembers(group, summary.Complete)
+	s.endHandover(group, evidence)
+	s.cancelObsoleteCopy(group, evidence)
+	if failed := s.View.SelectSlots(group, s.isFailed); failed != 0 {
+		s.replaceMembers(group, failed, summary)
+	}
+	if group.Epoch == evidence.Group.Epoch {
+		s.advanceMove(group, evidence, summary)
+	}
+}
+
+// planConflictingGroup replaces only removed members. Any other may have data of the other history, which it would erase
+// if it left and later took another slot.
+func (s *Step) planConflictingGroup(group *cluster.Group, summary health.GroupSummary) {
+	isRemoved := func(node *cluster.Node) bool { return node.State == cluster.NodeRemoved }
+	removed := s.View.SelectSlots(group, isRemoved)
+	// A conflicting member does not get the group's record, and so does not vote.
+	conflicting := s.selectConflictingSlots(group, group)
+	if !hasVotersWithout(removed|conflicting, summary.Voting) {
+		return
+	}
+	for slot := range removed.All() {
+		if node, isFound := s.getPlanner().PlanReplacement(group.ID, slot); isFound {
+			s.admitReplacement(group, cluster.SlotHolder{Node: node, Slot: slot})
+		}
+	}
+	dropFormerMembers(group, func(holder cluster.SlotHolder) bool { return isRemoved(s.View.Nodes[holder.Node]) })
+}
+
+func (s *Step) admitReplacement(group *cluster.Group, holder cluster.SlotHolder) {
+	group.AdmitMember(holder)
+	s.addEvent("replaced a failed member", group, holder)
 }
 
 // listGroupsBySize returns the groups with evidence. The largest choose their nodes first, and the others then fill the gaps.
@@ -153,9 +187,7 @@ func (s *Step) replaceMembers(group *cluster.Group, failed cluster.SlotSet, summ
 			isVacant = true
 			continue
 		}
-		holder := cluster.SlotHolder{Node: node, Slot: slot}
-		group.AdmitMember(holder)
-		s.addEvent("replaced a failed member", group, holder)
+		s.admitReplacement(group, cluster.SlotHolder{Node: node, Slot: slot})
 		// A recovery of the controllers assumes that any DataCount members of an epoch include one that knows the next.
 		s.recreated[group.ID] = !hasVotersWithout(failed, summary.Voting)
 	}
@@ -231,12 +263,27 @@ func (s *Step) StoreConfirmed(t *state.Transaction) error {
 	if err := recovery.UseGroups.CheckTransaction(t); err != nil {
 		return err
 	}
-	maps.DeleteFunc(s.Updated, func(id cluster.GroupID, _ *cluster.Group) bool {
-		// A slot that moved to a conflicting node would replace the data that the node keeps.
-		return recovery.CheckEpochMayRise(t, s.View.Groups[id]) != nil || len(s.View.Groups[id].ConflictingNodes) > 0
+	maps.DeleteFunc(s.Updated, func(id cluster.GroupID, updated *cluster.Group) bool {
+		return recovery.CheckEpochMayRise(t, s.View.Groups[id]) != nil || s.movesSlotToConflictingNode(updated)
 	})
 	s.Events = slices.DeleteFunc(s.Events, func(event Event) bool { return s.Updated[event.Group] == nil })
 	return s.store(t)
+}
+
+// movesSlotToConflictingNode reports whether updated would replace the data that such a node keeps.
+func (s *Step) movesSlotToConflictingNode(updated *cluster.Group) bool {
+	stored := s.View.Groups[updated.ID]
+	for slot := range s.selectConflictingSlots(stored, updated).All() {
+		if updated.Members[slot].Node != stored.Members[slot].Node {
+			return true
+		}
+	}
+	return false
+}
+
+// selectConflictingSlots returns the slots of updated whose members conflict with stored.
+func (s *Step) selectConflictingSlots(stored, updated *cluster.Group) cluster.SlotSet {
+	return s.View.SelectSlots(updated, func(node *cluster.Node) bool { return slices.Contains(stored.ConflictingNodes, node.Name) })
 }
 
 // HasChosenNode reports whether the plan gives a slot, or its copy, to a node that had neither.

@@ -79,13 +79,13 @@ func (g *group) isSettled() bool {
 	return stored != nil && stored.Incoming.Node == 0 && len(stored.Former) == 0 && stored.Joining == 0 && g.members.countDown() == 0
 }
 
-// canAdd excludes a former member, because a new slot would erase the fragments that it still keeps.
+// canAdd excludes a former member and a conflicting node, because a new slot would erase the fragments that it still keeps.
 func (g *group) canAdd(n *node) bool {
 	if !n.isAvailable() || n.isExcluded || slices.Contains(g.members[:], n) {
 		return false
 	}
 	stored := g.stored
-	return stored == nil || (stored.Members[stored.Incoming.Slot].Node != n.ID &&
+	return stored == nil || (stored.Members[stored.Incoming.Slot].Node != n.ID && !slices.Contains(stored.ConflictingNodes, n.Name) &&
 		!slices.ContainsFunc(stored.Former, func(holder cluster.SlotHolder) bool { return holder.Node == n.ID }))
 }
 
