@@ -33,7 +33,7 @@ A second list had 15 pairs. Nothing was run for this table either.
 | X1 | An allocation exists whatever happens to the controllers' disks | The promise stays. What still breaks it has a row in the README or in the fault model |
 | X3 | A revocation is permanent | Fixed in the product: it is acknowledged only once every recovery will hear of it |
 | X5 | A node that lost its disk counts only once it votes | Both hold, and P6 now says that six voters admit it |
-| X8 | Overlapping writes conflict | The README now excepts equal content too, and links to the exact rule |
+| X8 | Overlapping writes conflict | The release also promised that equal content and attributes never conflict, and such writes lose no update. The README now says so, and links to the exact rule, which is no weaker than the release's |
 | X12 | A full disk keeps serving deletes | The promise stays. The refusals are known issues, to which the other pages link |
 | X16 | A new format waits for the cluster version | Format 4 does. formats.md names the store's format 3 as the exception, and no longer says `version 2` |
 | X17 | No save is silently lost | The promise stays. What still breaks it has a row in the README |
@@ -43,5 +43,5 @@ A second list had 15 pairs. Nothing was run for this table either.
 | X21 | A write begins with its call | The fault model's heading was wrong: it lists the cases in which a request does not show its beginning |
 | X22 | `Append` conflicts with no edit; `LastWriterWins` ends conflicts | Both comments now name the edit's side |
 | X23 | `AtVersion` fails after the retention | The comment now excepts snapshots |
-| X24 | An outcome is unknown only in the listed cases | The list now has changes of keys, and attempts without an invocation ID |
-| X25 | A stolen write key cannot destroy earlier versions | Both pages now link to the assumption of unmodified clients, which the fault model already had |
+| X24 | An outcome is unknown only in the listed cases | The list now has the changes that too few nodes recorded, which [no rule can acknowledge](bugs/open-controller-quorums-contradict.md). The promise for 503 stays, and links to the row of attempts without an invocation ID |
+| X25 | A stolen write key cannot destroy earlier versions | The promise stays. Both pages link to the row of a modified client, which the fault model already had |

@@ -32,6 +32,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A controller on a full filesystem exited, and then discarded its state](controller-on-full-filesystem.md)
 - [Controllers lost their quorum, or did not regain it](controllers-lose-quorum.md)
 - [A node in a crash loop was never replaced](crash-loop-never-replaced.md)
+- [A creation waited for members that were cut off](creation-waits-for-cut-off-members.md)
 - [A creation was acknowledged although no node had its name](creation-without-members.md)
 - [A controller voted and answered with a damaged database or log](damaged-controller-state.md)
 - [A damaged staged fragment counted as a holder](damaged-holder.md)
@@ -282,6 +283,10 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A node with an unmounted hard disk reported a capacity of 2 EiB](unmounted-hard-disk-capacity.md)
 - [A recovery forced a refused deletion onto full members, whose stores then blocked](recovery-forced-refused-deletion.md)
 - Open: [Waits and leaks of the nodes that stay](open-node-waits-and-leaks.md)
+- Open: [The promised quorums of the controllers contradict each other](open-controller-quorums-contradict.md)
+- Open: [Two controllers with old disks wait beside a current one](open-two-old-controllers-wait.md)
+- Open in part: [A node of the format 3 release changed its index before it exited](open-earlier-release-opens-its-store.md)
+- Open in part: [A group with a conflict changed no member](open-conflict-freezes-its-group.md)
 - [An intact pack was logged as damaged after a power cut](unsealed-pack-logged-as-damaged.md)
 - [A drain's copy escaped the throttle](unthrottled-copy.md)
 - [After an upgrade, a lagging member committed wrong stored bytes](upgrade-counts-usage-from-straggler.md)

@@ -8,8 +8,5 @@ The authors and testers of the fixes to the format 3 release, all models, report
 | Mount | SQLite twice reported "database disk image is malformed" during faults, although each final integrity check passed |
 | Mount | An unlock publishes each file that the process began under that lock, also an unrelated, half-written one. An upload that times out stops a busy log until it is opened again |
 | Mount | Reads through a directory that another mount swaps several times a second can get `ESTALE`. An editor that closes a duplicate descriptor counts as a shell's redirection |
-| Controllers | Below 20 nodes, a revocation with four nodes down applies, but reports an unknown outcome |
-| Controllers | `CreateAllocation` took 9 s to end without a quorum |
 | Writes | With four or five frozen disks and contending writers, refusals took up to 19 s. After 40 queued appenders were killed, other appends took up to 11 s |
 | Writes | An append behind a mount's continuous range saves is refused after 20 s |
-| Upgrade | During a recovery of the controllers, a node of the format 3 release changes its index before it exits for the cluster version |

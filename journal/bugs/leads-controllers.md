@@ -13,7 +13,7 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | A second rejoin deletes the only earlier copy of etcd's directory | [Already fixed](controllers-lose-quorum.md) | Ran `TestSecondRejoinKeepsTheDirectoryFromBeforeTheFirst` |
 | A force confirms outdated members, or lets a group with unknown allocations be deleted | [Already fixed](forced-recovery-confirms-groups.md); the force on a verified state is [fixed now](force-skips-verification.md) | Ran |
 | The list of conflicting nodes depends on the order of submissions; a discarded conflict returns; new allocations go to a conflicting group | Already fixed | Ran `TestDiscardedConflictDoesNotReturn`; read `mergeGroups` and `isPlanned` |
-| A conflict is stored by name, freezes its group, and returns if a merge precedes its discarding | No new conflict arises. One that an earlier release stored keeps data, and `discard-group` ends it. No fix was tried for its frozen membership: a move to a conflicting node would replace the kept data | Ran `TestKnownBugStoredConflictFreezesItsGroup`; read for the rest |
+| A conflict is stored by name, freezes its group, and returns if a merge precedes its discarding | No new conflict arises. One that an earlier release stored keeps data, and `discard-group` ends it. It [now replaces removed members](open-conflict-freezes-its-group.md) | Ran `TestKnownBugStoredConflictFreezesItsGroup`; read for the rest |
 | Six stale or empty nodes verify an old state | [Already fixed](old-state-trusted-early.md) for names and IDs; fixed now for [epochs](incomplete-state-raises-epochs.md) and [votes](empty-disk-votes-in-lost-group.md) | Ran |
 | A state that is under 3 s old denies a recent name, and its test reads only afterwards | Already fixed: the test looks the name up from the nodes' start | Ran `TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks` |
 | A recovery ends before any node of a later group has started, and the status is healthy | Already fixed if a heard node knows the number of nodes; [fixed now](joins-without-witnesses.md) otherwise, unless the heard nodes had been removed | Ran |
@@ -47,7 +47,7 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | A node whose certificate a backup lacks exits in the recovery | [Fixed now](later-backup-stops-node.md) | Ran |
 | An emptied node that joined empty controllers exits with "was removed from the cluster", because its withdrawn ID is a removed node's | [Fixed now](withdrawn-node-never-rejoins.md) | Ran |
 | An empty node that joins empty controllers first exits, and its directory must be emptied again | [Fixed now](withdrawn-node-never-rejoins.md) | Ran |
-| Two controllers with old disks wait beside a current one; older controllers refuse the witnesses of a higher cluster version | Open, and no fix was tried: both wait for the operator, and destroy nothing. The first is reproduced: the current controller alone is no majority, and so admits nobody. An automatic start as the sole survivor was considered: the controller that calls two others old may itself be from a history that they have replaced, and its takeover would start a recovery that waits for all but 5 nodes | Ran `control_two_old_controllers_wait_beside_current_one`, whose control passes; read for the second |
+| Two controllers with old disks wait beside a current one; older controllers refuse the witnesses of a higher cluster version | Open, after [an attempt for the first](open-two-old-controllers-wait.md): both wait for the operator, and destroy nothing. The first is reproduced: the current controller alone is no majority, and so admits nobody. An automatic start as the sole survivor was considered: the controller that calls two others old may itself be from a history that they have replaced, and its takeover would start a recovery that waits for all but 5 nodes | Ran `control_two_old_controllers_wait_beside_current_one`, whose control passes; read for the second |
 | After a move of all peer addresses, a snapshot brings the old ones back | Not reproduced: all three rejoined after a move, both followers fell 400 writes behind and caught up, and they then wrote without the leader | Ran once, in one process |
 | A controller's image is too recent for the positions, and Raft panics | [Already fixed](diverged-controller.md) for diverged logs; otherwise it exits, and then rejoins | Ran `TestControllerWithTruncatedLogExitsAndThenRejoins` and `TestControllerRejoinsAfterTwoUnfinishedStarts` |
 | A lost allocation's space stays if members restart before its neighbors are deleted | Open while its group has another allocation, because no quorum commits its final batch. An erasure on the tombstone alone was not tried: one member can submit a tombstone. A restart of the 5 joining members between the deletions was tried on real processes, and not reproduced: the space was freed, once with 60 older allocations and once with 60 newer ones. The manual keeps its advice | Ran `space_lost_allocation_outlasts_its_deletion` |

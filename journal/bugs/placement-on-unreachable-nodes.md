@@ -13,7 +13,9 @@ Found by an independent test of the status, by a model ([its report](../independ
 **Cost.** A drain starts no copy to such a node. An independent test, by a model, found that the status called such a drain running
 (`TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked`).
 
-**Limit.** Without a gateway, nothing probes a node until it has a slot (`TestKnownBugNoNodeProbesANodeWithoutASlot`; no fix was tried). The status then reports it.
+**Limit.** Without a gateway, nothing probes a node until it has a slot (`TestKnownBugNoNodeProbesANodeWithoutASlot`). The status then reports it.
+In an attempt, every node was asked to probe each node without a slot. On 11 real nodes, one with a wrong `--advertise`, the status stayed healthy: a node's map has only the peers of its groups, so it skips any other target.
+A fix needs addresses in the requests, connections outside the map, and periodic rounds for the placement. A probe by the controllers would add a path that firewalls need not allow.
 The spread over failure domains still ranks first, because a worse one risks data. So a domain that is down, full or unreachable as a whole gets its share
 (`TestKnownBugSpreadOutranksAWriteQuorum`).
 

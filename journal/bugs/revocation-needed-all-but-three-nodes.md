@@ -25,5 +25,5 @@ A state without the field, from the release or from empty controllers, takes its
 
 **Tests.** `TestLargeClusterHidesNoAcknowledgedRevocation` and `TestRevocationIsAcknowledgedWithoutOneOfFourRacks` in the model, `TestRevocationIsAcknowledgedWhileAQuarterOfTheNodesIsDown` on the server, and four mutants.
 
-**Cost.** From 20 nodes on, controllers that have started wait for more than 6 nodes: 153 of 600, unless 8 members of one group call. With fewer left, a removal needs `--trusted-key`.
+**Cost.** Two promises of the release stay broken, [as one of them must](open-controller-quorums-contradict.md). From 20 nodes on, controllers that have started wait for more than 6 nodes: 153 of 600, unless 8 members of one group call. With fewer left, a removal needs `--trusted-key`.
 The header has an optional field, and each fourth new node costs a round of syncs.

@@ -19,6 +19,7 @@ const (
 	recoverySchedulesTest = "test/model/controllers.TestRecoverySchedules"
 	hiddenChangeTest      = "test/model/controllers.TestTwoOldDisksHideNoAcknowledgedChange"
 	lineageTest           = "internal/controlplane/recovery.TestGroupOfAnotherLineageNeitherReplacesNorLosesData"
+	conflictingGroupTest  = "internal/controlplane/membership.TestConflictingGroupReplacesOnlyRemovedMembers"
 	oldNodeDiskTest       = "internal/controlplane/server.TestOldNodeDiskWaitsForItsPeersAndThenRejoins"
 	confirmationTest      = "internal/controlplane/server.TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch"
 )
@@ -87,6 +88,21 @@ var _ = registerMutants([]mutant{
 	}},
 	{"name-on-few-members", "internal/engine.TestNamingNeedsAWriteQuorum", []edit{
 		{"engine/names.go", "len(isStored) < cluster.WriteQuorum", "len(isStored) < cluster.DataCount"},
+	}},
+	{"naming-waits-for-silent-members", "internal/engine.TestNamingEndsOnlyAfterALongSilence", []edit{
+		{"engine/names.go", "naming.getHealth() < wire.HealthSilent", "naming.getHealth() < wire.HealthDown"},
+	}},
+	{"old-build-starts-before-the-nodes-call", "internal/controlplane/server.TestEarlierReleaseWaitsForALostClusterVersion", []edit{
+		{"controlplane/server/version_admission.go", "from.build.MaxVersion < wire.MaxVersion", "false"},
+	}},
+	{"replacement-on-a-conflicting-node", conflictingGroupTest, []edit{
+		{"controlplane/placement/moves.go", " && !slices.Contains(stored.ConflictingNodes, n.Name)", ""},
+	}},
+	{"conflicting-member-counts-as-voter", conflictingGroupTest, []edit{
+		{"controlplane/membership/step.go", "removed|conflicting", "removed|conflicting&0"},
+	}},
+	{"empty-disk-counts-as-heard", "test/model/controllers.TestPromisedRecordersOfAGroupLookLikeAReplacedRack", []edit{
+		{verificationFile, "		case shown.hasRecords:", "		case shown.hasRecords || shown.otherDiskID != nil:"},
 	}},
 	{"read-quorum-unreported", "internal/controlplane/server.TestStateIsIncompleteWhileAReadQuorumIsUnreported", []edit{
 		{recoveryQuorumFile, "cluster.DataCount - 1", "cluster.DataCount"},
