@@ -2,54 +2,46 @@ package test
 
 import (
 	"errors"
-	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/filesync/localfs"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
-
-var caughtSignalsPattern = regexp.MustCompile(`(?m)^SigCgt:\s*(\w+)`)
-
-func hasSignalHandler(t *testing.T, pid int, number syscall.Signal) bool {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	require.NoError(t, err)
-	mask, err := strconv.ParseUint(string(caughtSignalsPattern.FindSubmatch(status)[1]), 16, 64)
-	require.NoError(t, err)
-	return mask&(1<<(number-1)) != 0
-}
 
 // A signal to a pipeline also ends the producer, so put gets the signal and the end of its input at once.
 func TestInterruptedPipelineStoresNothing(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
-	putFile(t, createAllocation(t, c, "film"), "archive", []byte("complete"))
-	reader, writer, err := os.Pipe()
-	require.NoError(t, err)
-	upload := c.NewCommand("put", "-", "film/archive")
-	upload.Stdin = reader
-	_, err = writer.WriteString("partial")
-	require.NoError(t, errors.Join(err, upload.Start(), reader.Close()))
-	require.Eventually(t, func() bool {
-		unreadCount, err := unix.IoctlGetInt(int(writer.Fd()), unix.TIOCINQ)
-		return err == nil && unreadCount == 0
-	}, clustertest.ConvergenceTimeout, 10*time.Millisecond)
-
-	hasHandler := hasSignalHandler(t, upload.Process.Pid, syscall.SIGTERM)
-	require.NoError(t, errors.Join(upload.Process.Signal(syscall.SIGTERM), writer.Close()))
-	require.Error(t, upload.Wait())
-	require.Equal(t, "complete", c.MustRun("get", "film/archive", "-"))
-	require.False(t, hasHandler, "a handler for SIGTERM can run after the read of EOF")
+	for name, endsInput := range map[string]bool{"ended": true, "stalled": false} {
+		allocation := createAllocation(t, c, name)
+		putFile(t, allocation, "archive", []byte("complete"))
+		upload := c.NewCommand("put", "-", name+"/archive")
+		input, err := upload.StdinPipe()
+		require.NoError(t, errors.Join(err, upload.Start()))
+		_, err = io.Copy(input, newContentReader(name, 2*largeFileSize))
+		require.NoError(t, errors.Join(err, upload.Process.Signal(syscall.SIGTERM)))
+		if endsInput {
+			require.NoError(t, input.Close())
+		}
+		require.ErrorContains(t, upload.Wait(), "signal: terminated")
+		require.Equal(t, "complete", c.MustRun("get", name+"/archive", "-"))
+		hasAbort := false
+		for record, err := range allocation.Log(t.Context()) {
+			require.NoError(t, err)
+			for _, operation := range record.Operations {
+				hasAbort = hasAbort || operation.Changes[0].Kind == history.ChangeAbortBlob.String()
+			}
+		}
+		require.True(t, hasAbort, "the process must free its stripes")
+	}
 }
 
 func TestDownloadLeavesAFileThatIsOpenForWriting(t *testing.T) {

@@ -77,12 +77,12 @@ func runPut(command *cobra.Command, allocation *client.Allocation, local, path s
 		if !isStream {
 			return func() {} // No signal can truncate a file, so BeginTree has deferred them.
 		}
-		stopHandlers = makeSignalsFatal()
+		finishTracking := trackSignals()
 		return func() {
 			time.Sleep(producerSignalDelay) // A supervisor signals the processes of a pipeline one by one.
-			stopHandlers()
-			// Until now, a signal ends the process, and nothing is stored. The context of the put stays live, so the commit gets an outcome.
-			deferSignals(command)
+			if finishTracking() {
+				<-command.Context().Done() // The input may be truncated, and only a canceled context prevents its commit.
+			}
 		}
 	}
 	result, err := filesync.Put(command.Context(), allocation, local, path, options)

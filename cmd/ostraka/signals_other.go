@@ -2,5 +2,5 @@
 
 package main
 
-// makeSignalsFatal does nothing, because only Linux has a stable system call that bypasses the runtime's handler.
-func makeSignalsFatal() (restore func()) { return func() {} }
+// trackSignals notices nothing, because only Linux has stable system calls that bypass the runtime's handler.
+func trackSignals() (finish func() (wasSent bool)) { return func() bool { return false } }

@@ -56,7 +56,6 @@ func TestWriteRemote(t *testing.T) {
 	t.Run("SignalWaitsForTheOutcome", func(t *testing.T) {
 		clienttest.NewFixture(t, c, "signal")
 		command.SetContext(t.Context())
-		makeSignalsFatal()() // Unless this restores the handlers, the signal ends the test process.
 		require.NoError(t, writeRemote(command, "signal/file", func(*client.Allocation, string) error {
 			require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGTERM))
 			require.Eventually(t, func() bool { return command.Context().Err() != nil }, clustertest.ConvergenceTimeout, time.Millisecond)

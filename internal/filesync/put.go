@@ -28,9 +28,10 @@ type PutOptions struct {
 	StartedAt time.Time
 	// Input, unless nil, is stored in place of the local path.
 	Input io.Reader
-	// BeginTree precedes a transfer that must clean up after an interruption, and returns the context for it. That of a stream does not.
+	// BeginTree precedes a transfer that must clean up after an interruption, and returns the context for it.
 	BeginTree func() context.Context
 	// BeginFile precedes the upload of a single file or stream. beforeCommit runs at the end of its content.
+	// A stream is not committed if the context has ended by its return.
 	BeginFile func(content io.Reader, isStream bool) (beforeCommit func())
 }
 

@@ -46,9 +46,7 @@ func (s putSession) storeFile(ctx context.Context, local string, isStream bool) 
 		defer opened.Close()
 		content = opened
 	}
-	if !isStream {
-		ctx = s.options.BeginTree()
-	}
+	ctx = s.options.BeginTree()
 	s.Allocation = s.Allocation.WithStartTime(s.options.StartedAt)
 	upload := apply.Upload{Transfer: &s.Transfer}
 	return upload.StoreContent(ctx, file, content, s.options.Condition, s.options.BeginFile(content, isStream))

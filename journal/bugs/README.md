@@ -85,6 +85,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Idle connections made a controller exit](idle-connections-stop-controller.md)
 - [An incomplete state raised the epoch of an outdated group](incomplete-state-raises-epochs.md)
 - [An interrupted pipeline stored a truncated file](interrupted-pipeline.md)
+- [An interrupted `put` kept its stripes for an hour](interrupted-put-keeps-disks-full.md)
 - [Old images denied an allocation whose nodes had all joined later](joins-without-witnesses.md)
 - [An edited file was served with its old checksum](kept-checksum-attribute.md)
 - [A key that left the cache was denied or forgotten](key-cache-misses.md)
@@ -362,7 +363,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [Another machine adds a file to a large directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
-- Open: [`put` of standard input is interrupted: its stripes stay for an hour, so a repetition can lack space](open-reports-interrupted-put-keeps-disks-full.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [A repetition by the SDK for C++ gets 500 instead of its result](open-cpp-repetition-lacks-its-result.md)

@@ -6,12 +6,12 @@ Found by an independent test of the clients, by a model (`client_interrupted_pip
 
 **Cause.** The signal ends the producer, so `put` reads EOF. The Go runtime's handler runs on another thread, and could run after `put` had begun to defer signals for its commit.
 
-**Fix.** On Linux, the signals have their default action until the commit, so the kernel ends the process when it sends one. Package `signal` cannot do that, so `rt_sigaction` is called directly.
-The commit of a stream also begins 20 ms after EOF. That covers a supervisor which signals the processes one by one, macOS, and a container's first process, for which the kernel discards unhandled signals.
+**Fix.** On Linux, the signals at first had their default action until the commit. That kept the stripes, so `put` now [asks the kernel whether one was sent](interrupted-put-keeps-disks-full.md).
+The commit of a stream also begins 20 ms after EOF. That covers a supervisor which signals the processes one by one, and macOS.
 
 Not chosen: the delay alone, because a loaded machine can delay the handler for longer.
 
-**Test.** `TestInterruptedPipelineStoresNothing`. Without the fix, the race itself showed in 1 of 4 runs of up to 100 attempts, so the test also requires that the reading process has no handler.
+**Test.** `TestInterruptedPipelineStoresNothing`. Without the fix, the race itself showed in 1 of 4 runs of up to 100 attempts, so `TestSignalIsNoticedBeforeItsHandlerRuns` tests the question to the kernel itself.
 
 **Cost.** 20 ms for each `put` of standard input or a pipe.
 

@@ -26,14 +26,15 @@ func (u *Upload) StoreContent(
 	// Without an MD5, rclone --checksum compares only the sizes.
 	options := client.PutOptions{Condition: condition}
 	var metadata posixattr.Metadata
-	putContext := ctx
-	if file.Local == nil {
-		body = &uploadBody{}
+	// The end of ctx stops the body, which frees its stripes, but no commit.
+	putContext, isStream := context.WithoutCancel(ctx), file.Local == nil
+	if isStream {
+		stream, closeStream := openStreamBody(ctx, content)
+		defer closeStream()
+		body, content = &uploadBody{}, stream
 	} else {
 		// With Size, the client refuses a file that grows or shrinks during the upload.
 		file.Local = body.local
-		// The end of ctx stops the body, which frees its stripes, but no commit.
-		putContext = context.WithoutCancel(ctx)
 		content, options.Size, metadata = body, body.local.Size, u.makeMetadata(file)
 		u.Group.Progress.AddTotal(0, options.Size)
 	}
@@ -41,7 +42,10 @@ func (u *Upload) StoreContent(
 	options.Attributes = metadata.EncodeForNewContent(stored.Path, cmp.Or(file.Stored, stored).Attributes)
 	options.BeforeCommit = func(sent *client.Content) error {
 		stored.Digest = sent.Digest
-		beforeCommit()
+		if beforeCommit(); isStream {
+			// Whatever has ended ctx may have ended the stream's writer too.
+			return ctx.Err()
+		}
 		return body.checkUnchanged()
 	}
 	put := func() (err error) {
