@@ -275,6 +275,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A takeover gave a false conflict](takeover-false-conflict.md)
 - [Three old disks rolled back a save that five members held](three-old-disks.md)
 - [A write conflicted with an acknowledged one that old disks had lost](false-conflict-beside-old-disks.md)
+- [A damaged tentative fragment stalled a handover](damaged-tail-stalled-handover.md)
 - [A read key could fetch earlier content of release 0.1.0](guessable-blob-from-before-grant.md)
 - [Two recent disk images rolled back an acknowledged deletion](two-old-disks.md)
 - [One unattended conflict dropped later versions](unattended-conflict-dropped-versions.md)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
@@ -20,19 +19,6 @@ func finishesHandoverInTime(c *nodetest.Cluster) bool {
 	return c.Clock.AdvanceUntil(handoverTimeout, func() bool {
 		return c.Nodes[successor].Node.GetCopyProgress(c.Group.ID).SyncedStopEpoch == c.Group.StopEpoch
 	})
-}
-
-func TestKnownBugDamagedTentativeFragmentStallsAHandover(t *testing.T) {
-	c, client := startReadyCopy(t)
-	c.DropRequest = dropCommits
-	client.Put("file", "tentative")
-	c.Clock.Advance(10 * time.Millisecond)
-	store := c.Nodes[predecessor].Store
-	for key := range kv.ScanPrefix(store.NewSnapshot(), []byte{byte(kv.SpaceFragment)}) {
-		store.CorruptFragment(key)
-	}
-	require.False(t, finishesHandoverInTime(c), "the bug no longer shows")
-	t.Skip("known bug: a handover lasts until its timeout if the member has a damaged fragment of an undecided write")
 }
 
 // Each page of 1,024 fragments takes one round trip. The high latency stands for the pages of terabytes of uploads.

@@ -88,12 +88,17 @@ func (c *replicaCopy) copyVotingState(done func(error)) {
 		return fragments[wire.FragmentAddress{Blob: blob, Slot: slot}] == nil
 	}
 	c.fetchFragments(addresses, collect, func(err error) {
-		// The fragment is damaged, or the predecessor has lost its disk. Once it resumes, the batch is decided or dropped.
+		// The fragment is damaged, or the predecessor has lost its disk.
 		if err == nil && slices.ContainsFunc(blobs, isAbsent) {
-			err = fmt.Errorf("allocation %v: the slot's member lacks a fragment of an undecided write", c.Allocation)
+			err = fmt.Errorf("allocation %v: %w", c.Allocation, replica.ErrTentativeFragmentAbsent)
 		}
 		if err == nil {
 			err = c.withReplica(func(replica *replica.Replica) error { return replica.InstallVotingState(&c.State, fragments) })
+		}
+		if errors.Is(err, replica.ErrTentativeFragmentAbsent) {
+			// The other members can decide the batch. A later pass then finds it committed, with a record of each fragment to copy or rebuild.
+			c.repairer.ResolveTail(c.Allocation, func(error) { done(err) })
+			return
 		}
 		done(err)
 	})
