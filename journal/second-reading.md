@@ -71,3 +71,5 @@ The rows are those of the README's first two tables of [known issues](../README.
 | `rclone --checksum` without an MD5 | [A new ETag would fail conditions](bugs/cli-files-without-md5.md) | **Unsound.** The ETag can stay: rclone also takes an MD5 from `x-amz-meta-md5chksum`, which a gateway could compute and keep for a stored file. For new files, `ComputeMD5` is off by default only for speed |
 | A wrong 304 for a future `Last-Modified` | [It equals a question about a later time](bugs/leads-gateway.md) | **Unsound.** A 200 is never stale. Fix: for a download, `isUnmodifiedSince` requires that the time equals the file's. A client that asks about a later time then gets a needless download, unlike in S3, so the rule could be limited to allocations of release 0.1.0 |
 | A long copy outlasts a client's timeout | [Interim responses can fail an unknown client](bugs/long-copy-timeout.md) | Sound, after real attempts. The outcome is unknown, and not wrong |
+
+Afterwards, [the false conflict](bugs/false-conflict-beside-old-disks.md) and [the guessable blob](bugs/guessable-blob-from-before-grant.md) were fixed. The fault model now says that modified clients and nodes are outside the design, and no longer that no server can prevent them.

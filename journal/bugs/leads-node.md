@@ -75,7 +75,7 @@ Only those with a test were run. Each is a documented wait or a late report, and
 | Case | State |
 |---|---|
 | A member that is stopped for a handover needs the controllers to resume | No fix: only they know whether the successor has the slot (`TestKnownBugStoppedMemberNeedsTheControllersToResume`) |
-| The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open; no fix tried. Reproduced only in virtual time, with 8,192 fragments and slow pages (`TestKnownBugFinalPassListsEveryStagedFragment`) |
+| The final pass of a handover exceeds its timeout with terabytes of staged fragments | [Open](open-node-waits-and-leaks.md#the-final-pass-lists-every-staged-fragment) |
 | A damaged fragment of an undecided write costs a handover one timeout | [Fixed](damaged-tail-stalled-handover.md) |
 | During the salvage of a replaced node, a file can be named as lost until the next pass | Open; read, and no fix tried. The file is unreadable during that time ([limits](replaced-node-salvage.md)) |
 | A deleted allocation with fewer than 6 voters keeps an undecided batch | [Open](open-node-waits-and-leaks.md), because a fix needs a purge (`TestKnownBugDeletedAllocationWithFiveVotersKeepsUndecidedBatch`) |
