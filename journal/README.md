@@ -122,6 +122,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [flaky-tests](flaky-tests.md) | The search for flaky tests | Record |
 | [test-review](test-review.md) | A review of the tests that changed since 0.1.0 | Current |
 | [second-reading](second-reading.md) | A review of later changes to tests, and of the arguments for the open bugs | Record |
+| [promise-review](promise-review.md) | A comparison of the manual's promises with those of the format 3 release | Record |
 | [independent-test-losses](independent-test-losses.md) | An attempt to lose acknowledged data | Current |
 | [independent-test-health](independent-test-health.md) | An attempt to make the status wrong | Current |
 | [review](review.md) | A review of the code around the protocol | Record |

@@ -31,6 +31,22 @@ Files that the table omits only gained cases, followed a signature or a text, or
 
 Afterwards, `checkReadResult` was limited to earlier clients, and the watch and repetition tests got their cases back.
 
+### From dc7bd7cd to a80a3508
+
+Another model that wrote none of the code read these, and ran none. The omitted files only gained cases or followed a signature.
+
+| Test | Change | Does a documented rule justify it? | Is a replacement as strict? |
+|---|---|---|---|
+| `testHiddenProcessSavesAfterReload` | **Weaker.** The first save after a reload had to succeed, and now must conflict. `sed -i` gets five attempts instead of one | [The fix](bugs/mount-other-pid-namespace-shares-base.md) trades a lost save for a false conflict, which breaks a promise | **No** for false conflicts: that rule and a reused lock owner explain three attempts. Stricter for lost saves |
+| The script `stress_concurrent_saves_exceed_mount_memory` | **Deleted**, with the only measurement of a mount's memory | [The bug is fixed](bugs/stress-concurrent-saves-exceed-mount-memory.md) | **In part.** Two tests cover the queue of uploads, and none the memory |
+| `TestRolledBackTentativeBatchIsReleased` | After a restart of all others, the release needs `AcceptsUnprovenRollback` | [Yes](bugs/power-cut-blocked-release.md): the node keeps the replica for a day | Yes. It also requires the refusal before, and `TestUnprovenRollbackIsANoticeForADay` has the timer |
+| `TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased` | It sets that flag | Yes | Stricter: `TestUncertifiedBatchOfAnotherLineageIsKept` requires the former case to refuse |
+| The mutant `interrupted-save-is-kept` | It follows the rewritten condition | Yes | Yes: it still treats each tail as certified |
+| `testHiddenViewerAdvancesNoEditor` | Its last save excludes forks of the test process | It removes an interference between tests | Yes |
+| `TestExpiredUploadIsRepeated` | It waits for an abort of a blob, instead of any operation of the collector | Yes | Stricter. Its new case `Spread` also passes if the blobs stay in the own group, which the deleted script did not check either |
+| The scripts `mount_delete_fails_on_full_nodes`, `mount_sparse_save_fills_holes` and `stress_random_writes_make_close_download_file_many_times` | Deleted expected failures | They are fixed | Yes. The first has a test with real processes, and the others unit tests; the bound on downloads fell from six times the file to once |
+| `checkReadResult`, and the watch and repetition tests | They got the cases of the previous table back | Yes | Stricter |
+
 ## Arguments for the open losses and wrong answers
 
 The rows are those of the README's first two tables of [known issues](../README.md#known-issues), and then those of the [fault model](../docs/guarantees.md#fault-model).

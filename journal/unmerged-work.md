@@ -21,7 +21,7 @@ and each fix was ported or rewritten, with a test.
 | A failed accept disabled a controller's peer port | Fixed |
 | Stalled downloads exhausted a gateway's memory | Fixed, without the `--memory` budget |
 | A controller exits on a full filesystem, or without descriptors | Fixed later, for [space](bugs/controller-on-full-filesystem.md) and for [descriptors](bugs/idle-connections-stop-controller.md) |
-| A down member stops pruning | Left: that fix changes the replicated state and the wire |
+| A down member stops pruning | Fixed later, by [another rule](pruning.md) |
 | `log PATH` reads the whole history; deletions and releases of large blobs are slow | Left, as speed work |
 
 The tests that open clusters killed under load were kept too.
@@ -45,10 +45,10 @@ The scripts of 105 known bugs of the release ran on it, on a loaded machine. 86 
 | An abandoned HTTPS write, whose alert hides its arrival | Covered by [the rule for several packets](bugs/gradual-arrival-at-paused-gateway.md), by reading |
 | A FIN hid 50 ms; a pruned read was "not found" | Fixed: [FIN](bugs/close-advanced-arrival-time.md), [read](bugs/pruned-read-denied-key.md) |
 | `cp -al` shared a record; `--no-record` skipped the trash; a full disk deleted an edit; a merged trash was unseen; `put -r --force` replaced later saves | Fixed: [record](bugs/hard-linked-record.md), [no record](bugs/download-without-record-skipped-trash.md), [full disk](bugs/full-disk-emptied-edit-from-trash.md), [merged](bugs/merged-trash-unseen.md), [force](bugs/forced-upload-replaced-later-save.md) |
-| An open missed an append or a replaced link; another process's save advanced a base; a revoked first admin key created a key; a creation on too few members; a false conflict in a recovery; the first write to a paused home | Known bugs of the release too. See [the index](bugs/README.md) |
+| An open missed an append or a replaced link; another process's save advanced a base; a revoked first admin key created a key; a creation on too few members; a false conflict in a recovery; the first write to a paused home | Known bugs of the release too. Fixed: [open](bugs/mount-open-trusts-kernel-cache.md), [base](bugs/mount-guessed-bases.md), [key](bugs/revoked-first-admin-key.md), [creation](bugs/recorders-and-verifiers.md), [conflict](bugs/takeover-false-conflict.md), [home](bugs/first-write-to-a-paused-home.md) |
 | A working copy takes an equal MD5 for equal content | [Fixed](bugs/working-copy-trusted-md5.md) |
-| A repetition in a recreated bucket; superseded frames of ffmpeg; a pipelined request; a trashed file with another hard link; merged working copies | Each showed. The [frames](bugs/ffmpeg-frames-at-two-gateways.md) and [the others](bugs/leads-clients.md) are fixed, except for one kind of merge |
-| rclone deletes a later save; `watch` from before a grant waits; five previous disks stall a group | Each script showed it on main. They are among [the known issues](../README.md#known-issues) |
+| A repetition in a recreated bucket; superseded frames of ffmpeg; a pipelined request; a trashed file with another hard link; merged working copies | Each showed. The [frames](bugs/ffmpeg-frames-at-two-gateways.md) and [the others](bugs/leads-clients.md) are fixed, and so is [the last kind of merge](bugs/merged-working-copies.md) |
+| rclone deletes a later save; `watch` from before a grant waits; five previous disks stall a group | Each script showed it on main. The `watch` is [fixed](bugs/watch-gaps.md), and the others are among [the known issues](../README.md#known-issues) |
 | An adoption is undone by a restore; a later recovery renames the remaining claimant; a backup of empty controllers admits no node; a deleted allocation is listed again, and a drain is undone, after a restore | Each showed on main, the renamed claimant only by reading. All are fixed: [adoption and claimant](bugs/restore-undid-adoption.md), [backup](bugs/backup-of-empty-controllers.md), [deletion](bugs/recovery-listed-deleted-allocation.md), [drain](bugs/recovery-undid-drain-of-spare.md) |
 | A revoked key pauses repair; a repeated revocation is "not found" | Neither shows. Empty controllers refuse a pause (`TestRevokedFirstAdminKeyChangesNothingThroughEmptyControllers`), and [no key is revoked by name](bugs/revocation-by-name.md) |
 | A lost file's timeout did not restart; a full member could not store a deleted allocation's last records; an unsealed pack was logged as damaged | Each showed. Fixed: [timeout](bugs/lost-file-timeout.md#a-file-that-is-lost-again), [records](bugs/bulk-deletion-fills-filesystem.md#the-last-records-of-a-deleted-allocation), [pack](bugs/unsealed-pack-logged-as-damaged.md) |

@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry has who found the bug, its cause, its fix, its test and its cost. The scripts that they name belong to the independent tests; only those of
-[open bugs](../../README.md#known-issues) are in this repository.
+[open bugs](../../README.md#known-issues) are in this repository. A `TestKnownBug…` that no longer exists became an ordinary test, or was replaced, with a later fix.
 
 The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [controllers](leads-controllers.md), [engine](leads-engine.md), [gateway](leads-gateway.md), [node](leads-node.md), and [after the latest fixes](leads-after-fixes.md).
 
@@ -286,6 +286,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A recovery forced a refused deletion onto full members, whose stores then blocked](recovery-forced-refused-deletion.md)
 - Open: [Waits and leaks of the nodes that stay](open-node-waits-and-leaks.md)
 - Open: [The promised quorums of the controllers contradict each other](open-controller-quorums-contradict.md)
+- Open: [`flock` on a directory excludes nobody on another mount](open-lock-of-a-directory.md)
+- A limit: [A long pause truncates ffmpeg's input](paused-download-truncates-transcode.md)
 - Open: [Two controllers with old disks wait beside a current one](open-two-old-controllers-wait.md)
 - Open in part: [A node of the format 3 release changed its index before it exited](open-earlier-release-opens-its-store.md)
 - Open in part: [A group with a conflict changed no member](open-conflict-freezes-its-group.md)

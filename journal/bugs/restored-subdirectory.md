@@ -71,7 +71,7 @@ The rules need birth times, and Bases that this release has written: the earlier
 - A recorded backup is not recognized after more than 16 downloads of each of its differing files (`TestKnownBugBackupIsNotRecognizedAfterManyDownloads`). No fix is possible with a bounded Base: any bound has such a case.
 - A backup's file with a future time that has since been deleted has no Base, so it counts as a new file, as in the second script below. A job's new output from a clock that is ahead gives the same record and directory, so no rule on those can tell them apart.
 
-No fix is possible for the two scripts below. In both cases, a job makes the same system calls, with the same bytes, as the user. The record, the directory and the allocation's history are then equal, so no rule can tell them apart.
+No fix is possible for the two scripts below, whose case `TestKnownBugBackupWithoutRecordedContentIsAnEdit` shows. In both cases, a job makes the same system calls, with the same bytes, as the user. The record, the directory and the allocation's history are then equal, so no rule can tell them apart.
 The job must succeed, because `put -r` stores a local change of a file whose stored version is the recorded one. The history keeps the replaced content.
 
 | Script | The user | The job |

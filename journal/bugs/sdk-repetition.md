@@ -21,3 +21,4 @@ That AWS CLI, s5cmd and restic sent neither, so no attempt helped the AWS CLI.
 Replicated IDs were not built: they would change the frozen format, and help only the clients that send one. Without an ID, a repetition equals a deliberate second save of the same bytes, which must succeed.
 
 **Test.** Both scripts are expected failures. They pass with a condition, and with `AWS_MAX_ATTEMPTS=1`.
+A [later fix](../s3-calls.md) covers the clients that send an ID. `TestKnownBugRepetitionWithoutInvocationIDReplacesALaterSave` shows the case that remains.

@@ -27,6 +27,6 @@ connection ends after its pending calls: `TestRegistrationDuringADialFailsNoCall
 **Cost.** After a new address, a process without the controllers [cannot use that member](partitioned-gateways.md). A node record has a further JSON field. If the old processes, enough members for a quorum and the writer all lack the new map, they still form a quorum.
 Acceptances from before the new map count too, so in [the model](../model-check-of-fixes.md) two copied disks whose originals still run can lose a write. One cannot.
 
-**Open.** `TestKnownBugSupersededProcessesAcknowledgeUnreadableWrite` shows that quorum: two replaced members, five others and a writer with the old map acknowledge a put, which the new members cannot rebuild from 5 fragments.
+**Open.** `TestKnownBugNodesRemovedByForceAcknowledgeAWrite` shows that quorum: two replaced members, five others and a writer with the old map acknowledge a put, which the new members cannot rebuild from 5 fragments.
 No fix is possible while writes need no controller. Those 8 processes have exactly the messages of a run in which the controllers and 3 members are down and nothing was replaced, and P6 requires that write to succeed.
 Leases would separate the runs, and stop all writes in an outage of the controllers. A removal that waits for 4 other members to learn of it would narrow the case, but not for a node that is started elsewhere; it was not tried.

@@ -30,7 +30,7 @@ It was not timed again. Before wide batches, the same rule had a median of 3.4 t
 
 ## Why no rule covers three among seven
 
-Compare two runs from one fully repaired state, in which the path is absent. Members 7 to 9 are cut off in both.
+`TestKnownBugThreeOldDisksAmongSevenHoldersHideAWrite` shows this case. Compare two runs from one fully repaired state, in which the path is absent. Members 7 to 9 are cut off in both.
 
 | Run A | Run B |
 |---|---|
