@@ -118,3 +118,8 @@ All ran on 32 cores that other work shared.
 | With `-race`, the four tests of `test/faults` that CI runs only without it | 6fd3d816 | Runs 1 and 3 passed, and run 2 failed in that stall. A fourth was stopped early, to lower the load |
 
 Another process exhausted the machine's memory for about two minutes. The injector logged a timer that was 6.9 s late, and a sync of 15 s. Run 2 then had requests without an answer in time, and a failed step of the injector, and no wrong answer or loss.
+
+## EIO from a killed mount
+
+`TestRandomFaults` once got `EIO` from an open on the mount that it was killing, whose log had no error. Linux's `fuse_dev_do_read` and `fuse_dev_do_write` give that error if their copy fails, as it can in a dying process.
+The test now treats it as `ECONNABORTED`, but only after the kill, and only if that mount has logged no error.

@@ -29,4 +29,4 @@ One thread uses files of 4 KiB, four directories deep, while another writer chan
 ## Decision
 
 Validated. Exact adds a quorum read for each component of each path, and makes `ls -l` about 70 times as slow.
-What stays up to 1 s old is `stat` of a directory, of an open file, or of a file that was just listed or created, and the kernel's own `ENOTDIR` and `EISDIR` for such a name.
+What stays up to 1 s old is `stat` of a directory, of an open file, or of [a listed file for a thread that asks about many](bugs/mount-stale-stat-stops-vim-save.md), and the kernel's own `ENOTDIR` and `EISDIR` for such a name.

@@ -59,7 +59,7 @@ The rows are those of the README's first two tables of [known issues](../README.
 | `flock` on a directory | None in the journal | Sound, by this argument: Linux's `fuse_dir_operations` has neither `flock` nor `lock`, so the mount gets no request that it could refuse. It sees only the open, which each listing sends too |
 | ffmpeg behind a buffering proxy | [Reordered frames equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
-| The time of a directory of over 500 names | [Listings cost too much](bugs/open-mount-directory-time-hides-remote-file.md) | **Unsound.** It rejects two designs by cost, and tried neither. Fix: the mount reads the allocation's log, as `watch` does, and advances the time of each listed directory in which another machine changed a direct child. That costs work for each change, and none for each name |
+| The time of a directory of over 500 names | [Listings cost too much](bugs/mount-large-directory-time.md) | **Unsound.** It rejects two designs by cost, and tried neither. Fix: the mount reads the allocation's log, as `watch` does, and advances the time of each listed directory in which another machine changed a direct child. That costs work for each change, and none for each name |
 | A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | **Unsound for the systemd unit,** which is the project's own. Fix: `AmbientCapabilities=CAP_SYS_PTRACE CAP_DAC_READ_SEARCH`, at the price of nearly root's access. Sound for a mount that cannot have those, or is in another PID namespace |
 | `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | **Unsound.** It shows a cost in compatibility. Fix: record at a creation that the name was used before, refuse a bare version above 0 there, and let listings report a position, so that the consumer can resume |
 | A modified client with a write key | [Members sign nothing](bugs/leads-engine.md) | **Unsound as "no server can prevent",** although the requirements name no such fault. Fix: members sign their acceptances, and a `Commit` carries seven, which an isolated member can verify. The entry also names an unbuilt limit on ballots for each epoch. For a file without content, [an attempt failed](bugs/leads-node.md) |

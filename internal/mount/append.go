@@ -21,7 +21,12 @@ const (
 	// A save waits for the remainder of a write until none has arrived for remainderTimeout, and at most for maxSplitDelay.
 	remainderTimeout = time.Second
 	maxSplitDelay    = 10 * time.Second
+	// These replace them for a splitWrite with isUnlikely. With appendDelay and cacheTimeout, other mounts still see it within 5 s.
+	unlikelyRemainderTimeout = 250 * time.Millisecond
+	maxUnlikelySplitDelay    = 1500 * time.Millisecond
 )
+
+var errLostAppends = errors.New("earlier appends to the open file have an unknown outcome")
 
 // appendState is the part of an edit that only writes with O_APPEND use.
 type appendState struct {
@@ -43,6 +48,10 @@ type splitWrite struct {
 	threadID uint32
 	// callCount is thread.callCount at the request.
 	callCount uint64
+	// isUnlikely means that the mount cannot trace the call, and that only a writev of very many buffers would continue.
+	isUnlikely bool
+	// endedAt is when the request was applied.
+	endedAt time.Time
 }
 
 // bypassCacheForAppends gives a new handle with O_APPEND direct I/O. The kernel splits a cached write at a page boundary,
@@ -63,23 +72,25 @@ type appendCall struct {
 
 // mayHaveRemainder reports whether the system call of an append through h may continue in another request.
 // The kernel holds the lock of the inode for the whole call, so no other write intervenes. The caller holds the lock of the node.
-func (f *fileSystem) mayHaveRemainder(h *fileHandle, in *fuse.WriteIn) bool {
+func (f *fileSystem) mayHaveRemainder(h *fileHandle, in *fuse.WriteIn) (isPossible, isUnlikely bool) {
 	size, pageSize := uint64(in.Size), uint64(os.Getpagesize())
+	// A direct request has a page for each buffer, however short that is.
+	mayBeFull := h.hasDirectWrites && size >= maxRequestSize/pageSize
 	call, callCount := h.appendCall, f.threads.getCallCount(in.Pid)
 	if call.threadID != in.Pid || call.callCount != callCount || call.remainingBytes < size {
 		call = appendCall{threadID: in.Pid, callCount: callCount}
-		// A direct request has a page for each buffer, however short that is.
-		if h.hasDirectWrites && size >= maxRequestSize/pageSize {
+		if mayBeFull {
 			call.remainingBytes = readWriteLength(in.Pid)
 		}
 	}
 	if h.appendCall = (appendCall{}); call.remainingBytes >= size {
 		call.remainingBytes -= size
 		h.appendCall = call
-		return call.remainingBytes > 0
+		return call.remainingBytes > 0, false
 	}
 	// The kernel splits any write at the size of a request.
-	return size > maxRequestSize-pageSize || (!h.hasDirectWrites && (in.Offset+size)%pageSize == 0)
+	isLikely := size > maxRequestSize-pageSize || (!h.hasDirectWrites && (in.Offset+size)%pageSize == 0)
+	return isLikely || mayBeFull, !isLikely
 }
 
 // locateWrite returns the offset in e of a write. The caller holds the lock of n.
@@ -87,8 +98,12 @@ func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, isAppend bo
 	if e.split = nil; !isAppend {
 		return int64(in.Offset)
 	}
-	if h := f.getHandle(in.Fh); f.mayHaveRemainder(h, in) {
-		e.split = &splitWrite{h, f.threads.findProcess(&in.InHeader), in.Pid, f.threads.getCallCount(in.Pid)}
+	h := f.getHandle(in.Fh)
+	if isPossible, isUnlikely := f.mayHaveRemainder(h, in); isPossible {
+		e.split = &splitWrite{
+			handle: h, writer: f.threads.findProcess(&in.InHeader), threadID: in.Pid, callCount: f.threads.getCallCount(in.Pid),
+			isUnlikely: isUnlikely,
+		}
 	}
 	if int64(in.Offset) != e.size {
 		go f.invalidatePages(n)
@@ -111,6 +126,9 @@ func (f *fileSystem) findSplitWrite(n *node, h *fileHandle, writer *process) *sp
 	if f.threads.getCallCount(split.threadID) != split.callCount {
 		return nil
 	}
+	if split.isUnlikely && time.Since(split.endedAt) > unlikelyRemainderTimeout {
+		return nil
+	}
 	return split
 }
 
@@ -127,12 +145,18 @@ func (f *fileSystem) acquireLockBetweenWrites(ctx context.Context, n *node, h *f
 		if awaited == nil || time.Since(awaitedSince) > remainderTimeout || time.Since(startedAt) > maxSplitDelay {
 			return nil
 		}
+		if awaited.isUnlikely && time.Since(startedAt) > maxUnlikelySplitDelay {
+			return nil
+		}
 		n.releaseLock()
 	}
 }
 
 // scheduleAppends follows a write with O_APPEND to e. The caller holds both locks of n.
 func (f *fileSystem) scheduleAppends(n *node, e *edit) {
+	if e.split != nil {
+		e.split.endedAt = time.Now()
+	}
 	if e.appendTimer == nil {
 		e.appendTimer = time.AfterFunc(appendDelay, func() { f.publishAppends(n, e) })
 	}
@@ -163,7 +187,9 @@ func (f *fileSystem) publishReadAppends(ctx context.Context, n *node, end int64)
 		return err
 	}
 	// The remainder of a cached write may be waiting for a page of this read, so the read cannot wait for it.
-	if f.runLocked(isRead); !isNeeded || n.edit.hasFailed || f.findSplitWrite(n, nil, nil) != nil {
+	// An unlikely one is no reason to give the reader bytes that may yet move.
+	split := f.findSplitWrite(n, nil, nil)
+	if f.runLocked(isRead); !isNeeded || n.edit.hasFailed || split != nil && !split.isUnlikely {
 		n.releaseLock()
 		return nil
 	}
@@ -220,9 +246,24 @@ func (f *fileSystem) dropUncertainAppends(n *node, saveErr error) {
 	}
 	f.dropEdit(n)
 	f.runLocked(func() {
-		n.failure = syscall.EIO
+		n.failure = errLostAppends
 		for _, h := range n.handles {
-			h.hasLostAppends = h.hasWritten
+			h.hasLostAppends, h.hasSyncedLoss = h.hasWritten, false
 		}
 	})
+}
+
+// filterLostAppends takes the result of a save through h. As in Linux, one fsync reports a loss, so that a log can continue.
+// A close does not count, because it may be that of a child, which ignores the error.
+func (f *fileSystem) filterLostAppends(h *fileHandle, saveErr error, isSync bool) error {
+	if !errors.Is(saveErr, errLostAppends) {
+		return saveErr
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if h.hasSyncedLoss {
+		return nil
+	}
+	h.hasSyncedLoss = isSync
+	return syscall.EIO
 }

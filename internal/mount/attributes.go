@@ -149,7 +149,11 @@ func (f *fileSystem) fillAttributeReply(n *node, out *fuse.AttrOut) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.fillAttributes(n, &out.Attr)
-	out.SetTimeout(n.getRemainingTimeout())
+	out.SetTimeout(n.getAttributeTimeout())
+	// A working directory needs no name.
+	if n.fileType.IsDir() && n.volume != nil && out.Timeout() > 0 {
+		n.recordCachedAttributes()
+	}
 }
 
 func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -158,6 +162,9 @@ func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, ou
 			n = f.getHandleNode(f.getHandle(in.Fh()))
 		}
 		defer f.fillAttributeReply(n, out)
+		if err := f.confirmCachedName(ctx, n, in.Pid); err != nil {
+			return err
+		}
 		if err := f.refreshIfExpired(ctx, n); err != nil {
 			return err
 		}

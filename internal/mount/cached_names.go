@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"io/fs"
 	"slices"
 	"time"
 )
@@ -14,6 +15,9 @@ import (
 // withoutPages is the offset of an invalidation of only the attributes. That waits for no request.
 const withoutPages = -1
 
+// maxExactStats is the number of stats of cached names for which one thread gets a quorum read within cacheTimeout.
+const maxExactStats = 16
+
 // cachedName is a file or a directory whose name the kernel was permitted to cache at a time.
 type cachedName struct {
 	node *node
@@ -23,18 +27,73 @@ type cachedName struct {
 // getRemainingTimeout returns how much longer the entry of n may be used without a quorum read. The caller holds the mutex.
 func (n *node) getRemainingTimeout() time.Duration {
 	// The kernel has one size for a trunk and its branches.
-	if n.trunk != nil || len(n.branches) > 0 || (n.fileType.IsRegular() || n.isSubdirectory()) && n.entry.readAt.Before(n.volume.lockedAt) {
+	if n.trunk != nil || len(n.branches) > 0 || n.volume != nil && n.fileType != fs.ModeSymlink && n.entry.readAt.Before(n.volume.lockedAt) {
 		return 0
 	}
 	return n.entry.getRemainingTimeout()
 }
 
+// getAttributeTimeout is 0 if a stat of n must reach the mount, because a lookup does not say whether it is part of one.
+// The caller holds the mutex.
+func (n *node) getAttributeTimeout() time.Duration {
+	if n.hasCachedName() || n.hasExpiredListing() || n.hasAdoptedVersion {
+		return 0
+	}
+	return n.getRemainingTimeout()
+}
+
+// hasCachedName reports whether n is a file that the kernel may reach without a lookup. The caller holds the mutex.
+func (n *node) hasCachedName() bool {
+	return n.fileType.IsRegular() && time.Since(n.cachedAt) < cacheTimeout
+}
+
+// confirmCachedName precedes a stat of n. An editor compares its stat from before the open with a later one, so it needs the current
+// version. Only a thread that asks about many files, as ls does, gets those of a listing.
+func (f *fileSystem) confirmCachedName(ctx context.Context, n *node, threadID uint32) error {
+	var isNeeded, isLost bool
+	if f.runLocked(func() { isNeeded = n.hasCachedName() && n.isUnusedFile() }); !isNeeded || !f.threads.countExactStat(threadID, 1) {
+		return nil
+	}
+	if err := f.refreshNode(ctx, n, false); err != nil {
+		return err
+	}
+	f.runLocked(func() {
+		if isLost = !n.isAttached() && n.isUnusedFile(); isLost {
+			n.cachedAt = time.Time{}
+		}
+	})
+	if !isLost {
+		return nil
+	}
+	// The kernel repeats the call only once.
+	f.threads.countExactStat(threadID, maxExactStats)
+	return errOutdatedNode
+}
+
+// countExactStat adds count to those of a thread, and reports whether they are within maxExactStats.
+func (t *threadTable) countExactStat(threadID uint32, count int) (isPermitted bool) {
+	t.updateThread(threadID, func(sender *thread) {
+		if time.Since(sender.firstStatAt) > cacheTimeout {
+			sender.firstStatAt, sender.statCount = time.Now(), 0
+		}
+		sender.statCount += count
+		isPermitted = sender.statCount <= maxExactStats
+	})
+	return isPermitted
+}
+
 // recordCachedName needs the mutex.
 func (n *node) recordCachedName() {
 	if n.cachedAt = time.Now(); n.fileType.IsRegular() || n.isSubdirectory() {
-		n.volume.removeCachedNames(n.cachedAt.Add(-2 * cacheTimeout)) // The kernel's timeout begins when it has processed the reply.
-		n.volume.cachedNames = append(n.volume.cachedNames, cachedName{n, n.cachedAt})
+		n.recordCachedAttributes()
 	}
+}
+
+// recordCachedAttributes makes the next lock invalidate those of n. The caller holds the mutex.
+func (n *node) recordCachedAttributes() {
+	now := time.Now()
+	n.volume.removeCachedNames(now.Add(-2 * cacheTimeout)) // The kernel's timeout begins when it has processed the reply.
+	n.volume.cachedNames = append(n.volume.cachedNames, cachedName{n, now})
 }
 
 func (v *volume) removeCachedNames(before time.Time) {
@@ -65,7 +124,7 @@ func (f *fileSystem) expireAttributes(ctx context.Context, h *fileHandle, l *own
 		}
 	})
 	for n, isOpen := range isOpenByName {
-		f.invalidateInodes(n, withoutPages)
+		f.invalidateAttributes(n)
 		// An open file keeps its version, and a request does not tell its fstat from a stat of its name.
 		if isOpen {
 			if err := f.refreshNode(ctx, n, false); err != nil {

@@ -7,24 +7,17 @@ import (
 	"errors"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/zeebo/xxh3"
-
 	"github.com/picoleta/ostraka/internal/posixattr"
-	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // maxChangedDirectories bounds a directoryTimes to about 15 MiB.
 const maxChangedDirectories = 100_000
 
-// maxComparedNames is the size up to which a directory's time follows other machines. Each stat of one may cost a listing.
-const maxComparedNames = 500
-
 // directoryTimes has the last known change of a name in each directory, by inode number. Programs such as Git and Python's
 // importer keep a listing until that time changes, so it must outlast the directory's node.
 type directoryTimes struct {
 	changes map[uint64]nameChange
-	// listings has the last listing of each small directory whose time has not changed since.
+	// listings has the last listing of each directory whose time has not changed since.
 	listings map[uint64]listingDigest
 	// startedAt precedes no forgotten change. It is the least ctime of a directory.
 	startedAt time.Time
@@ -34,77 +27,6 @@ type nameChange struct {
 	changedAt time.Time
 	// storedModTime is the directory's attribute at that time. Another value was set later, and takes precedence.
 	storedModTime string
-}
-
-// listingDigest identifies the names that a directory had at version.
-type listingDigest struct {
-	hash, version uint64
-	// storedModTime is as in nameChange.
-	storedModTime string
-}
-
-func makeListingDigest(path string, answer *history.Answer) listingDigest {
-	hash := xxh3.New()
-	for i := range answer.Entries {
-		// A marker does not change the names.
-		if name := answer.Entries[i].Path[len(path):]; name != "" {
-			_, _ = hash.WriteString(name + "\x00") // It never fails.
-		}
-	}
-	return listingDigest{hash: hash.Sum64(), version: answer.Version}
-}
-
-// recordListing takes the first page of the directory n at path. Other names than in the last one change its time.
-// The caller holds the mutex.
-func (n *node) recordListing(path string, answer *history.Answer) {
-	listings, digest := n.volume.directoryTimes.listings, makeListingDigest(path, answer)
-	known, isKnown := listings[n.getInode()]
-	if n.volume.isSnapshot() || digest.version < known.version {
-		return
-	}
-	digest.storedModTime = n.entry.attributes[posixattr.ModTimeKey]
-	if isKnown && digest.hash != known.hash && digest.storedModTime == known.storedModTime {
-		n.recordNameChange()
-	}
-	if len(listings) >= maxChangedDirectories {
-		clear(listings)
-	}
-	if !answer.Truncated && len(answer.Entries) <= maxComparedNames {
-		listings[n.getInode()] = digest
-	}
-}
-
-// hasComparedListing reports whether a stat of n must check its names. The caller holds the mutex.
-func (n *node) hasComparedListing() bool {
-	if !n.fileType.IsDir() || n.volume == nil {
-		return false
-	}
-	_, isKnown := n.volume.directoryTimes.listings[n.getInode()]
-	return isKnown
-}
-
-// compareListing precedes a stat of n. A program can keep only a listing that this mount has given, so no other directory costs a read.
-func (f *fileSystem) compareListing(ctx context.Context, n *node) {
-	var isNeeded bool
-	f.runLocked(func() {
-		if n.hasComparedListing() && n.isAttached() {
-			// The root of an allocation has no entry that would be read.
-			known := n.volume.directoryTimes.listings[n.getInode()]
-			isNeeded = time.Since(n.listedAt) > cacheTimeout && (n.getPath() == "" || n.entry.version > known.version)
-		}
-	})
-	if !isNeeded {
-		return
-	}
-	// The stat of a mount point must not wait for a quorum. Any other directory has just had one.
-	if n.id == fuse.FUSE_ROOT_ID {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, cacheTimeout)
-		defer cancel()
-	}
-	if _, _, err := f.readListing(ctx, n, history.Query{Limit: maxComparedNames + 1, WithoutAttributes: true}); err != nil {
-		f.runLocked(func() { n.listedAt = time.Now() })
-	}
 }
 
 // recordNameChange follows the creation or the removal of a name in the directory n. The caller holds the mutex.

@@ -67,6 +67,8 @@ type edit struct {
 	isFenced bool
 	// writeFailure is the error of a write that the cluster or the cache disk refused. The edit is then incomplete, and is never saved.
 	writeFailure error
+	// hasFailedUpload means that a mapped write has waited for an upload in vain. Later ones wait for none, and the save repeats it.
+	hasFailedUpload bool
 	// hasFailed means that a save has failed since the last change. Its changes need the mutex too.
 	// unsavedPath is the file in which a failed save left the content.
 	hasFailed   bool
@@ -94,6 +96,8 @@ type modification struct {
 	// isOpening marks the truncation by an open, and beginsSave one that the kernel can still repeat.
 	isOpening, beginsSave bool
 }
+
+func (c *modification) isMapped() bool { return c.writer == nil && !c.isOpening }
 
 func truncateTo(size int64) func(context.Context, *edit) error {
 	return func(_ context.Context, e *edit) error {
@@ -155,7 +159,7 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 		}
 	}
 	// The pages of a mapping belong to the trunk, so they may have the other user's bytes.
-	if n.trunk != nil && change.writer == nil && !change.isOpening {
+	if n.trunk != nil && change.isMapped() || change.undoesOtherChange(h) {
 		n.edit.isOutdated = true
 	}
 	h.hasPendingTruncation, h.readEdit = false, nil
@@ -165,7 +169,8 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 // modifyFile applies a change through h to the edit of its node.
 func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modification) error {
 	f.bindHandle(h, change.getWriter(h))
-	defer f.shareChange(h, change.offset, change.length, change.writer == nil && !change.isOpening)
+	f.collectOtherPages(h, &change)
+	defer f.shareChange(h, &change)
 	locked, err := f.acquireHandleNode(ctx, h)
 	if err != nil {
 		return err
@@ -175,7 +180,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	var isCoordinated bool
 	f.runLocked(func() {
 		// The kernel writes the pages of a mapping through any handle.
-		isCoordinated = change.writer == nil && !change.isOpening || h.isCoordinated()
+		isCoordinated = change.isMapped() || h.isCoordinated()
 		err = f.selectEdit(h, &change, isCoordinated)
 		n = h.node
 	})
@@ -201,7 +206,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	}
 	n.recordPageUse(h, h.hasDirectWrites)
 	e.lockOwner = cmp.Or(h.opener.withLockOwner(change.lockOwner), e.lockOwner)
-	h.changedEdit, e.isRedirected = e, change.writer != nil && h.openerCloseCount > 0
+	h.changedEdit, e.isRedirected = e, change.writer != nil && h.shellCloseCount > 0
 	if !change.isAppend {
 		e.isAppend, e.isOutdated = false, e.isOutdated || !h.hasSeenVersion(isCoordinated)
 		if e.inheritedFailure != 0 && !e.draft.HasUnwrittenRange() {

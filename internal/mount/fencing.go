@@ -5,10 +5,13 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -182,4 +185,36 @@ func (f *fileSystem) fenceOwner(v *volume, lost *ownedLock) {
 			go f.invalidatePages(n)
 		}
 	}
+}
+
+// confirmOtherHolders precedes the adoption of another version by n for the lock own. The holder of a broken lock on the same file
+// would read that version from the kernel's pages without a request, so it must release its lock first.
+func (f *fileSystem) confirmOtherHolders(ctx context.Context, n *node, own *ownedLock) error {
+	v, conditions := n.volume, map[*ownedLock]history.Condition{}
+	// A request in progress reports the loss of its own lock.
+	isIdleReader := func(l *ownedLock) bool {
+		return l.useCount == 0 && v.locks[l.key] == l && slices.ContainsFunc(n.handles, func(h *fileHandle) bool {
+			return h.isReadable && (h == l.handle || l.holder.isCaller(h.opener))
+		})
+	}
+	f.runLocked(func() {
+		for _, l := range v.locks {
+			if condition, isHeld := l.GetCondition(); isHeld && l.key.fileID == own.key.fileID && !l.key.isFormer && isIdleReader(l) {
+				conditions[l] = condition
+			}
+		}
+	})
+	for l, condition := range conditions {
+		err := l.CheckHeld(ctx)
+		if errors.Is(err, engine.ErrLockLost) {
+			var isIdle bool
+			f.runLocked(func() { isIdle = isIdleReader(l) })
+			if current, _ := l.GetCondition(); isIdle && current == condition {
+				return fmt.Errorf("%w: another process has lost its lock on an earlier version of the locked file", engine.ErrConflict)
+			}
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }

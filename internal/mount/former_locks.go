@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -56,6 +58,7 @@ func (r recordedProcess) getProcess() process {
 type lockRecords struct {
 	directory, processSpace string
 	former                  []formerLock
+	spares                  spareRecords
 }
 
 type formerLock struct {
@@ -67,18 +70,23 @@ type formerLock struct {
 
 // loadLockRecords returns the records of the mount point whose holders still run, and deletes the others.
 func loadLockRecords(config *Config) (records lockRecords, _ error) {
-	records.directory = filepath.Join(config.CacheDirectory, lockDirectoryName, fmt.Sprintf("%016x", xxh3.HashString(config.Directory)))
-	records.processSpace = readProcessSpace()
-	paths, err := os.ReadDir(records.directory)
-	if len(paths) == 0 {
-		if errors.Is(err, fs.ErrNotExist) {
-			err = nil
+	name := fmt.Sprintf("%016x", xxh3.HashString(config.Directory))
+	records.directory, records.processSpace = filepath.Join(config.CacheDirectory, lockDirectoryName, name), readProcessSpace()
+	records.spares = spareRecords{filepath.Join(config.CacheDirectory, spareDirectoryName, name), make(chan string, spareRecordCount)}
+	records.spares.reserveFiles()
+	var paths []string
+	for _, directory := range []string{records.directory, records.spares.directory} {
+		names, err := os.ReadDir(directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return records, err
 		}
-		return records, err
+		for _, name := range names {
+			paths = append(paths, filepath.Join(directory, name.Name()))
+		}
 	}
-	lineages, inodes := readAllLineages(), openInodes{}
-	for _, name := range paths {
-		former := formerLock{path: filepath.Join(records.directory, name.Name())}
+	getLineages, inodes := sync.OnceValue(readAllLineages), openInodes{}
+	for _, path := range paths {
+		former := formerLock{path: path}
 		content, err := os.ReadFile(former.path)
 		if err != nil {
 			return records, err
@@ -86,11 +94,11 @@ func loadLockRecords(config *Config) (records lockRecords, _ error) {
 		// The lock of an incomplete record was never reported as granted.
 		if r := &former.record; json.Unmarshal(content, r) == nil && r.ProcessSpace == records.processSpace {
 			former.holder = &lockHolder{r.Locker.getProcess(), r.Opener.getProcess(), r.Lineage, r.ControlGroup, r.Inode}
-			former.survivors = former.holder.listProcesses(lineages, inodes)
+			former.survivors = former.holder.listProcesses(getLineages(), inodes)
 		}
 		if len(former.survivors) > 0 {
 			records.former = append(records.former, former)
-		} else if err := os.Remove(former.path); err != nil {
+		} else if err := records.spares.removeRecord(former.path); err != nil {
 			return records, err
 		}
 	}
@@ -135,11 +143,13 @@ func (f *fileSystem) recordLock(v *volume, l *ownedLock) error {
 	condition, _ := l.GetCondition()
 	var holder *lockHolder
 	var isRecorded bool
+	l.recordMutex.Lock()
+	defer l.recordMutex.Unlock()
 	path := filepath.Join(f.lockRecords.directory, fmt.Sprintf("%016x", condition.Lease))
 	f.runLocked(func() {
 		v.grantCount++
 		v.bases.recordHiddenLock(l)
-		holder, isRecorded, l.recordPath = l.holder, l.recordedSequence == condition.Version, path
+		holder, isRecorded, path = l.holder, l.recordedSequence == condition.Version, cmp.Or(l.recordPath, path)
 	})
 	if isRecorded {
 		return nil
@@ -152,15 +162,18 @@ func (f *fileSystem) recordLock(v *volume, l *ownedLock) error {
 		f.lockRecords.processSpace, v.Allocation, condition.FileID, condition.Lease, condition.Version, l.key.isByteRange,
 		makeRecordedProcess(holder.locker), makeRecordedProcess(holder.opener), holder.lineage, holder.controlGroup, holder.inode,
 	})
-	err := os.MkdirAll(f.lockRecords.directory, 0o700)
-	if err == nil {
-		err = os.WriteFile(path, content, 0o600)
-	}
-	if err != nil {
+	path, err := f.lockRecords.spares.writeRecord(path, content)
+	if f.runLocked(func() { l.recordPath = path }); err != nil {
 		return fmt.Errorf("%w: record the lock in the cache directory: %w", errNoLock, err)
 	}
 	f.runLocked(func() { l.recordedSequence = condition.Version })
 	return nil
+}
+
+// takeRecordPath precedes removeLockRecord, which must not free a spare file twice. The caller holds the mutex.
+func (l *ownedLock) takeRecordPath() (path string) {
+	path, l.recordPath = l.recordPath, ""
+	return path
 }
 
 // removeLockRecord does nothing if path is empty.
@@ -168,7 +181,7 @@ func (f *fileSystem) removeLockRecord(path string) {
 	if path == "" {
 		return
 	}
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := f.lockRecords.spares.removeRecord(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.config.Logger.Warn("removal of a lock's record failed", "error", err)
 	}
 }
@@ -186,8 +199,12 @@ func (f *fileSystem) removeFormerLocks(v *volume, isEnded func(*ownedLock) bool)
 	f.runLocked(func() { locks = slices.Collect(maps.Values(v.locks)) })
 	for _, l := range locks {
 		if l.key.isFormer && isEnded(l) {
-			f.runLocked(func() { delete(v.locks, l.key) })
-			f.removeLockRecord(l.recordPath)
+			var recordPath string
+			f.runLocked(func() {
+				delete(v.locks, l.key)
+				recordPath = l.takeRecordPath()
+			})
+			f.removeLockRecord(recordPath)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxFlockedIDs bounds volume.flockedIDs.
@@ -81,8 +82,10 @@ func (n *node) recordPageRead(reader *fileHandle) {
 		reader.readEdit = n.edit
 	}
 	n.recordPageUse(reader, reader.hasDirectReads)
-	if n.edit != nil && !reader.hasDirectReads {
-		n.edit.hasCachedPages = true
+	if !reader.hasDirectReads {
+		if n.pageReadAt = time.Now(); n.edit != nil {
+			n.edit.hasCachedPages = true
+		}
 	}
 	if n.edit != nil && n.edit.isOutdated {
 		return
@@ -211,13 +214,15 @@ func (h *fileHandle) isCoordinated() bool {
 	return len(lockedIDs) > 0 && slices.ContainsFunc(h.listLockedFileIDs(), func(id uint64) bool { return slices.Contains(lockedIDs, id) })
 }
 
-// countClose precedes the save at a close of h. The caller holds the mutex.
-func (h *fileHandle) countClose(closer process) {
-	if closer != h.opener || closer.isHidden() {
+// countClose precedes the save at a close of h. Editors duplicate descriptors too, so only the closes of a shell count.
+func (f *fileSystem) countClose(h *fileHandle, closer process) {
+	if closer != h.opener || closer.isHidden() || !closer.isShell() {
 		return
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	// A redirection may also leave the file empty.
-	if h.openerCloseCount++; h.openerCloseCount > 1 && h.node.edit != nil && h.node.edit.saver == closer {
+	if h.shellCloseCount++; h.shellCloseCount > 1 && h.node.edit != nil && h.node.edit.saver == closer {
 		h.node.edit.isRedirected = true
 	}
 }

@@ -17,6 +17,15 @@ func (n *node) hasEarlierHandle(opener process) bool {
 	})
 }
 
+// joinLockedNodes follows the open of h, which may be under a lock on another node of its file. The caller holds the mutex.
+func (f *fileSystem) joinLockedNodes(h *fileHandle) {
+	for _, l := range h.node.volume.locks {
+		if _, isHeld := l.GetCondition(); isHeld && l.key.fileID == h.node.entry.fileID && l.handle != nil && l.holder.isCaller(h.opener) {
+			f.joinNodes(f.listLockedNodes(h.node, l))
+		}
+	}
+}
+
 // joinNodes moves the handles of nodes to the latest one, unless they differ or are in use. The caller holds the mutex.
 func (f *fileSystem) joinNodes(nodes []*node) {
 	target := slices.MaxFunc(nodes, func(a, b *node) int { return int(a.id - b.id) })
@@ -58,24 +67,63 @@ func (n *node) listInodes() []*node {
 	return inodes
 }
 
-// shareChange follows a change through h of length bytes at offset, or with 0 of any. It drops them from the other inodes of its node.
+// listOtherInodes returns those of the node of h through which h does not write. The caller holds the mutex.
+func (h *fileHandle) listOtherInodes() []*node {
+	if h.node.trunk != nil {
+		return nil
+	}
+	return slices.DeleteFunc(h.node.listInodes(), func(inode *node) bool { return inode == h.kernelNode })
+}
+
+// mayWaitFor reports whether a change through h can wait for the pages of inode. A cached write holds one of its own, so those wait
+// in the order of the IDs. An invalidation waits for a mapped write, which therefore waits for none.
+func (c *modification) mayWaitFor(h *fileHandle, inode *node) bool {
+	return !c.isMapped() && (h.hasDirectWrites || h.kernelNode.id < inode.id)
+}
+
+// collectOtherPages precedes a change through h. A changed page of another inode's mapping would later overwrite it.
 // The caller holds no lock.
-func (f *fileSystem) shareChange(h *fileHandle, offset, length int64, isMapped bool) {
+func (f *fileSystem) collectOtherPages(h *fileHandle, change *modification) {
 	var others []*node
-	mayWait := h.hasDirectWrites && !isMapped
+	f.runLocked(func() { others = h.listOtherInodes() })
+	for _, inode := range others {
+		if change.mayWaitFor(h, inode) {
+			f.server.InodeNotify(inode.id, change.offset, change.length)
+		}
+	}
+}
+
+// shareChange follows a change through h. It drops its range, or without one all pages, from the other inodes of its node.
+// The caller holds no lock.
+func (f *fileSystem) shareChange(h *fileHandle, change *modification) {
+	var others []*node
 	f.runLocked(func() {
-		if n := h.node; n.trunk == nil {
-			others = slices.DeleteFunc(n.listInodes(), func(inode *node) bool { return inode == h.kernelNode })
+		others = h.listOtherInodes()
+		for _, inode := range others {
+			inode.unsharedChanges = append(inode.unsharedChanges, change)
 			// The next lock must not return before those pages are gone.
-			n.hasOutdatedPages = n.hasOutdatedPages || len(others) > 0 && !mayWait
+			h.node.hasOutdatedPages = h.node.hasOutdatedPages || !change.mayWaitFor(h, inode)
 		}
 	})
 	for _, inode := range others {
-		if mayWait {
-			f.server.InodeNotify(inode.id, offset, length)
+		invalidate := func() {
+			f.server.InodeNotify(inode.id, change.offset, change.length)
+			f.runLocked(func() {
+				inode.unsharedChanges = slices.DeleteFunc(inode.unsharedChanges, func(other *modification) bool { return other == change })
+			})
+		}
+		if change.mayWaitFor(h, inode) {
+			invalidate()
 		} else {
 			f.server.InodeNotify(inode.id, withoutPages, 0)
-			go f.server.InodeNotify(inode.id, offset, length)
+			go invalidate()
 		}
 	}
+}
+
+// undoesOtherChange reports whether c is a mapped write of pages that lack a change through another inode. The caller holds the mutex.
+func (c *modification) undoesOtherChange(h *fileHandle) bool {
+	return c.isMapped() && slices.ContainsFunc(h.kernelNode.unsharedChanges, func(other *modification) bool {
+		return other.offset < c.offset+c.length && c.offset < other.offset+other.length
+	})
 }

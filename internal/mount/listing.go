@@ -28,6 +28,7 @@ type listing struct {
 	// startAfter is the last stored path that was read, without the directory's.
 	startAfter string
 	isComplete bool
+	digest     listingDigest
 	// localNames are those of the first page.
 	localNames map[string]bool
 }
@@ -93,6 +94,7 @@ func (f *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, o
 
 func (l *listing) rewind(directory *node) {
 	l.page, l.earlierNames, l.startAfter, l.isComplete, l.localNames = nil, nil, "", false, map[string]bool{}
+	l.digest = listingDigest{}
 	addName := func(name string, n *node) {
 		l.page, l.localNames[name] = append(l.page, listedName{name, n.getInode(), entry{fileType: n.fileType}}), true
 	}
@@ -127,7 +129,7 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 
 // readListing completes query, whose StartAfter is relative to directory. It also returns the path of that.
 func (f *fileSystem) readListing(ctx context.Context, directory *node, query history.Query) (string, *history.Answer, error) {
-	v, startedAt, isFirstPage := directory.volume, time.Now(), query.StartAfter == ""
+	v := directory.volume
 	if err := v.pathLock.Acquire(ctx, sharedWeight); err != nil {
 		return "", nil, err
 	}
@@ -135,12 +137,6 @@ func (f *fileSystem) readListing(ctx context.Context, directory *node, query his
 	f.runLocked(func() { query.Path = directory.getPath() })
 	query.Kind, query.Delimiter, query.WithMarkers, query.StartAfter = history.QueryList, "/", true, query.Path+query.StartAfter
 	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
-	if err == nil && isFirstPage {
-		f.runLocked(func() {
-			directory.listedAt = startedAt
-			directory.recordListing(query.Path, result.Answer)
-		})
-	}
 	return query.Path, result.Answer, err
 }
 
@@ -170,7 +166,10 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 			page, isListed[name] = append(page, listedName{name, found.fileID ^ v.inodeMask, found}), true
 		}
 	}
-	l.isComplete = !answer.Truncated
+	l.digest.addPage(path, answer, startedAt)
+	if l.isComplete = !answer.Truncated; l.isComplete {
+		f.runLocked(func() { directory.recordListing(l.digest) })
+	}
 	return page, nil
 }
 

@@ -95,6 +95,25 @@ func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
 	}
 }
 
+// collectGuardedMappings is collectMappedWrites for the other files that the holder of l has opened under it.
+// The changed pages of an earlier mapping may be from before the lock.
+func (f *fileSystem) collectGuardedMappings(n *node, l *ownedLock) {
+	nodes := map[*node]bool{}
+	f.runLocked(func() {
+		for _, h := range f.fileHandles {
+			if !l.wasExclusive || !h.isReadable || !h.isWritable || h.node.volume != n.volume || h.node.entry.fileID == l.key.fileID {
+				continue
+			}
+			if l.holder.isCaller(h.opener) && h.opened.startedAt.After(l.requestedAt) && l.mayGuard(h.node) {
+				nodes[h.node] = true
+			}
+		}
+	})
+	for mapped := range nodes {
+		f.invalidatePages(mapped)
+	}
+}
+
 // refreshLockedFile follows the acquisition of l through h. It refreshes each node through which the holder can read the file.
 func (f *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, l *ownedLock) error {
 	for {
@@ -171,6 +190,11 @@ func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *o
 			}
 			entries[paths[n]] = current
 		}
+		if current.fileID == previousStamps[n].fileID && current.stamp != previousStamps[n] {
+			if err := f.confirmOtherHolders(ctx, n, l); err != nil {
+				return err
+			}
+		}
 		isHeld := func(open *fileHandle) bool { return open == h || holder.isCaller(open.opener) }
 		if err := f.refreshLockedNode(ctx, n, previousStamps[n], current, isHeld); err != nil {
 			return err
@@ -191,8 +215,7 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 	if err := n.acquireLock(ctx); err != nil {
 		return err
 	}
-	var adopted stamp
-	var hasOthersEdit bool
+	var hasOthersEdit, needsEmptyCache bool
 	f.runLocked(func() {
 		if isOvertaken := n.entry.stamp != previous && current.version < n.entry.version; isOvertaken {
 			current = n.entry
@@ -202,8 +225,8 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 		}
 		handles := slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool { return !isHeld(h) })
 		for _, h := range handles {
-			if current.fileID == n.entry.fileID {
-				n.adoptLockedVersion(&current, h)
+			if current.fileID == n.entry.fileID && n.adoptLockedVersion(&current, h) {
+				needsEmptyCache = true
 			}
 		}
 		// After a truncation, no earlier content can be read.
@@ -213,13 +236,11 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 			h.isUnrefreshed = isUnrefreshed
 		}
 		hasOthersEdit = isUnrefreshed && current.fileID == n.entry.fileID && n.isEditReadWithoutSave(handles)
-		hasOutdatedPages, adopted = n.hasOutdatedPages || isUnrefreshed, n.entry.stamp
+		needsEmptyCache = needsEmptyCache || isUnrefreshed
 	})
 	n.releaseLock()
-	if hasOutdatedPages {
-		// A concurrent shared lock must not return before the pages are gone either.
-		f.invalidatePages(n)
-		f.runLocked(func() { n.hasOutdatedPages = n.hasOutdatedPages && n.entry.stamp != adopted })
+	if err := f.updateKernel(ctx, n, needsEmptyCache); err != nil {
+		return err
 	}
 	if hasOthersEdit {
 		return fmt.Errorf("%w: another process has unsaved changes to an earlier version of the locked file", engine.ErrConflict)
@@ -249,7 +270,7 @@ func (f *fileSystem) expireReplacedName(n *node, current *entry) {
 }
 
 // adoptLockedVersion counts the lock as another open of h. The caller holds both locks of n.
-func (n *node) adoptLockedVersion(current *entry, h *fileHandle) {
+func (n *node) adoptLockedVersion(current *entry, h *fileHandle) (needsEmptyCache bool) {
 	ownBase := n.volume.bases.findOwnBase(n.getPath(), h.opener)
 	switch e := n.edit; {
 	case current.stamp == n.entry.stamp:
@@ -259,16 +280,18 @@ func (n *node) adoptLockedVersion(current *entry, h *fileHandle) {
 		// The truncation of an open that waited for the lock takes effect now.
 		n.entry = *current
 	default:
-		return
+		return false
 	}
 	// The first read through a handle that only holds the lock, as that of flock(1) does, reaches the mount.
 	if h.hasUnusedBase && h.isUnread && !h.isWritable && n.entry.size > 0 {
-		return
+		return false
 	}
 	if h.isReadable {
 		h.recordReadAccess()
-		n.hasOutdatedPages = n.hasOutdatedPages || h.isUnread
-	} else if ownBase == (stamp{}) {
+		return h.needsEmptyCache()
+	}
+	if ownBase == (stamp{}) {
 		h.base = current.stamp
 	}
+	return false
 }

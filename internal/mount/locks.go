@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -42,12 +44,16 @@ func makeLockKey(n *node, in *fuse.LkIn) lockKey {
 type ownedLock struct {
 	*engine.Lock
 	key lockKey
+	// requestedAt is the start of the first request.
+	requestedAt time.Time
 	// handle and holder are those of the last acquisition. A former lock has no handle.
 	handle *fileHandle
 	holder *lockHolder
 	isLost bool
 	// wasExclusive means that the owner has asked for an exclusive range.
 	wasExclusive bool
+	// mayGuardAnyFile means that such a range has included the first byte, as that of a lock file does. A database locks later ones.
+	mayGuardAnyFile bool
 	// useCount is the number of requests in progress.
 	useCount int
 	// isReleased is nil unless a release is in progress. It is closed at the end of the last one that has begun.
@@ -55,6 +61,8 @@ type ownedLock struct {
 	// recordPath names the lock's record in the cache directory, once it has one. That has the condition with recordedSequence.
 	recordPath       string
 	recordedSequence uint64
+	// recordMutex is held while the record is written.
+	recordMutex sync.Mutex
 	// survivors are the processes that held a former lock when this mount started.
 	survivors []process
 }
@@ -84,7 +92,7 @@ func (f *fileSystem) beginLockUse(ctx context.Context, n *node, in *fuse.LkIn) (
 		f.runLocked(func() {
 			key := makeLockKey(n, in)
 			if l = v.locks[key]; l == nil {
-				created := &ownedLock{key: key}
+				created := &ownedLock{key: key, requestedAt: time.Now()}
 				created.Lock = newLock(n, key, holder.locker, func() { f.fenceOwner(v, created) })
 				l, v.locks[key] = created, created
 			}
@@ -92,6 +100,7 @@ func (f *fileSystem) beginLockUse(ctx context.Context, n *node, in *fuse.LkIn) (
 				holder.inode = n.getInode()
 				l.handle, l.holder = h, holder
 				l.wasExclusive = l.wasExclusive || in.Lk.Typ == syscall.F_WRLCK
+				l.mayGuardAnyFile = l.mayGuardAnyFile || in.Lk.Typ == syscall.F_WRLCK && in.Lk.Start == 0
 				l.useCount++
 			}
 		})
@@ -111,7 +120,7 @@ func (f *fileSystem) endLockUse(v *volume, l *ownedLock) {
 		if _, isHeld := l.GetCondition(); !isHeld && l.useCount == 0 {
 			delete(v.locks, l.key)
 			delete(v.bases.hiddenLocks, l)
-			recordPath = l.recordPath
+			recordPath = l.takeRecordPath()
 		}
 	})
 	f.removeLockRecord(recordPath)
@@ -208,6 +217,11 @@ func (f *fileSystem) acquireRange(ctx context.Context, n *node, in *fuse.LkIn, m
 			return err
 		}
 		h := f.getHandle(in.Fh)
+		// The save of the holder for which this request has waited may have failed.
+		var isFenced bool
+		if f.runLocked(func() { isFenced = h.node.edit != nil && h.node.edit.isFenced }); isFenced {
+			return engine.ErrLockLost
+		}
 		if err := f.expireAttributes(ctx, h, l); err != nil {
 			return err
 		}
@@ -262,14 +276,23 @@ func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history
 	})
 }
 
+// mayGuard reports whether the next holder of l may depend on the edit of other. A journal or an index is named after its database.
+// Appends are complete at any time. The caller holds the mutex.
+func (l *ownedLock) mayGuard(other *node) bool {
+	name := l.handle.node.name
+	isAppend := other.edit != nil && other.edit.isAppend
+	return l.mayGuardAnyFile || isAppend || strings.HasPrefix(other.name, strings.TrimSuffix(name, path.Ext(name)))
+}
+
 // saveLockedFiles precedes the end or the downgrade of l, whose next holder must see what this one has written.
 // It saves the other files first, because a journal must not be older than its database. It calls onFailure for each failed save.
 func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock, onFailure func(*node)) error {
+	f.collectGuardedMappings(n, l)
 	err := f.waitForLateSavesOfLock(ctx, n, l)
 	var others, locked []*node
 	f.runLocked(func() {
 		for _, h := range f.fileHandles {
-			if e := h.node.edit; e != nil && e.savingLocks[l] && !h.node.isUnlinked && !slices.Contains(others, h.node) {
+			if e := h.node.edit; e != nil && e.savingLocks[l] && l.mayGuard(h.node) && !h.node.isUnlinked && !slices.Contains(others, h.node) {
 				others = append(others, h.node)
 			}
 		}
@@ -322,7 +345,7 @@ func (f *fileSystem) releaseAllLocks() {
 	defer releases.Wait()
 	for _, l := range f.listOwnLocks() {
 		var recordPath string
-		f.runLocked(func() { recordPath = l.recordPath })
+		f.runLocked(func() { recordPath = l.takeRecordPath() })
 		releases.Go(func() {
 			_ = l.ReleaseRange(ctx, wholeFile.First, wholeFile.Last) // After a failure it expires.
 			f.removeLockRecord(recordPath)

@@ -114,19 +114,15 @@ func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 		n.volume.inodeOwnerIDs[n.entry.fileID] = n.id
 	}
 	f.fillAttributes(n, &out.Attr)
-	out.SetAttrTimeout(n.getRemainingTimeout())
 	// The kernel follows a cached link without any request that could validate it.
 	if mayCacheName && (n.fileType.IsDir() || n.fileType.IsRegular() && !f.isUsedBySamba.Load()) {
-		out.SetEntryTimeout(out.AttrTimeout())
+		out.SetEntryTimeout(n.getRemainingTimeout())
 		n.recordCachedName()
-		// A lookup does not say whether it is part of a stat. That then sends a request of its own.
-		if n.hasComparedListing() && time.Since(n.listedAt) > cacheTimeout {
-			out.SetAttrTimeout(0)
-		}
 	} else if time.Since(n.cachedAt) > cacheTimeout {
 		// The kernel may process two replies that are closer in either order.
 		n.cachedAt = time.Time{}
 	}
+	out.SetAttrTimeout(n.getAttributeTimeout())
 }
 
 // checkName reports whether name fits the limits in the directory parentPath, with suffixLength further bytes in its stored path.
@@ -313,6 +309,7 @@ func (n *node) adoptVersion(found *entry) {
 		e.draft.ReplacePrefix(n.entry.size, found.content)
 		e.shared, e.size = sharedContent{version: found.content}, e.draft.GetSize()
 	}
+	n.recordAdoptedSize(n.entry.size, found.size)
 	n.entry, n.hasOutdatedPages, n.hasOutdatedSize, n.hasAdoptedVersion = *found, true, true, true
 }
 

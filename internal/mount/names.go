@@ -130,8 +130,7 @@ func (f *fileSystem) createName(
 			n := f.addNode(parent.volume, parent, name, created)
 			// The creator of a directory knows its names too.
 			if mode.IsDir() {
-				n.listedAt = created.readAt
-				n.recordListing("", &history.Answer{Version: created.version})
+				n.recordListing(listingDigest{version: created.version, startedAt: created.readAt, expiresAt: created.readAt.Add(cacheTimeout)})
 			}
 			f.fillEntry(n, out, true)
 		})

@@ -33,6 +33,8 @@ type node struct {
 	branches []*node
 	// joinedNode, unless nil, is the last node to which a lock has moved the handles of this inode.
 	joinedNode *node
+	// unsharedChanges were made through other inodes, and the pages of this one may still lack them.
+	unsharedChanges []*modification
 	// cachedAt is when the kernel was last permitted to use the file's name without a lookup, or zero after a later lookup.
 	cachedAt time.Time
 	// detachedFiles has the files that have lost their name in the directory while they were open.
@@ -41,8 +43,6 @@ type node struct {
 	removalVersion uint64
 	// lookupVersion is the last version at which a name of the directory was read.
 	lookupVersion uint64
-	// listedAt is the start of the last read of the directory's first page.
-	listedAt time.Time
 	// unmarkedVersion, unless 0, is the last version at which the directory was known to have its path, and had no marker.
 	unmarkedVersion uint64
 	// isRenamedAway means that another machine has renamed the directory since, and that its path has other files.
@@ -61,6 +61,7 @@ type node struct {
 	hasOutdatedPages bool
 	// hasAdoptedVersion means that the node has ever taken another mount's version, and hasOutdatedSize that no open has followed.
 	hasAdoptedVersion, hasOutdatedSize bool
+	kernelSize
 	// hasPages means that the kernel may have cached some of the content.
 	hasPages bool
 	// shownSize is the last size in a reply to the kernel.

@@ -40,10 +40,12 @@ type fileHandle struct {
 	isUnrefreshed bool
 	// isClosed means that some descriptor was closed. Another one, or a mapping, may remain.
 	isClosed bool
-	// openerCloseCount counts those of the opener. A shell that redirects output closes one before the first write, and one after the last.
-	openerCloseCount int
+	// shellCloseCount counts those of the opener, if that is a shell. A redirection closes one before the first write, and one after the last.
+	shellCloseCount int
 	// hasLostAppends means that bytes which the handle has appended were dropped. Its next write fails, or the file would have a gap.
 	hasLostAppends bool
+	// hasSyncedLoss means that an fsync has reported the last such loss.
+	hasSyncedLoss bool
 	// isFenced means that the opener has lost a lock while the handle was open.
 	isFenced bool
 	// hasDirectReads means that reads bypass the kernel's pages and size. It never changes after the open.
@@ -106,6 +108,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 		}
 		h = f.addHandle(n, opener, flags, out)
 		f.bypassOutdatedCache(h, out)
+		f.joinLockedNodes(h)
 		if isRead && n.entry.isStored() {
 			f.recordFrameOpen(n)
 		}

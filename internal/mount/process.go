@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -37,6 +38,16 @@ type process struct {
 
 func (p process) isRunning() bool { return p.instance != 0 && findInstance(p.id) == p.instance }
 
+// shellPattern matches the first argument of a shell. That of a login shell begins with a dash.
+var shellPattern = regexp.MustCompile(`(^-?|/)((a|r?ba|t?c|da|fi|hu|[lmo]?k|pdk|po|ya|z)?sh|busybox)[-.\d]*$`)
+
+// isShell is false if /proc hides p. It reads the command line, because a script gives its own name to its process.
+// The caller holds no lock, for the reason that findLineage gives.
+func (p process) isShell() bool {
+	commandLine, _ := os.ReadFile(getProcessPath(p.id, "cmdline")) // Without it, p gets the stricter rule.
+	return shellPattern.MatchString(unix.ByteSliceToString(commandLine))
+}
+
 // findInstance returns 0 if the process does not exist. The start time in /proc/ID/stat is no alternative:
 // a read of that file waits for an exec, which may be waiting for this mount to flush a file.
 func findInstance(processID int) uint64 {
@@ -58,6 +69,9 @@ type thread struct {
 	refusedOpcode uint32
 	// callCount is the number of requests that cannot be a part of a write.
 	callCount uint64
+	// statCount is the number of stats of cached names since firstStatAt.
+	statCount   int
+	firstStatAt time.Time
 	// lineage is set in the first thread of a process, which then had lineageInstance.
 	lineage         []relative
 	lineageInstance uint64

@@ -21,7 +21,7 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 		f.runLocked(func() { h.recordOwnerClose(h.opener.withLockOwner(in.LockOwner)) })
 		if h.isWritable {
 			closer := f.threads.findProcess(&in.InHeader)
-			f.runLocked(func() { h.countClose(closer) })
+			f.countClose(h, closer)
 			saveErr = f.saveHandle(ctx, h, &closer)
 			f.recordClose(h)
 			f.shareSave(ctx, h)
@@ -44,7 +44,7 @@ func (f *fileSystem) saveHandle(ctx context.Context, h *fileHandle, writer *proc
 	for {
 		n := f.getHandleNode(h)
 		if err := f.saveFile(ctx, n, h, writer); err != nil || f.getHandleNode(h) == n {
-			return err
+			return f.filterLostAppends(h, err, writer == nil)
 		}
 	}
 }
@@ -114,7 +114,7 @@ func (f *fileSystem) finishEdit(n *node) {
 func (f *fileSystem) dropEdit(n *node) {
 	n.edit.draft.Discard()
 	f.runLocked(func() {
-		n.edit = nil
+		n.edit, n.hasOutdatedPages = nil, true
 		// The next open gets another node, because the kernel's pages of this one have the dropped content.
 		n.detachFromParent()
 	})

@@ -196,23 +196,5 @@ func (s *renameSearch) scanLog(ctx context.Context, firstVersion, lastVersion ui
 	isRename := func(change history.Change) bool {
 		return change.Kind == history.ChangeRenamePrefix && strings.HasPrefix(s.path, change.Source)
 	}
-	for firstVersion <= lastVersion {
-		answer, err := s.readAt(ctx, history.Query{Kind: history.QueryLog, Limit: uint32(lastVersion - firstVersion + 1)}, firstVersion)
-		if err != nil {
-			return false, err
-		}
-		if len(answer.Log) == 0 || answer.Log[0].Batch.Version != firstVersion {
-			return false, engine.ErrVersionPruned
-		}
-		for i := range answer.Log {
-			logged := &answer.Log[i]
-			for index := range logged.Batch.Operations {
-				if logged.Results[index].Status == history.StatusOK && slices.ContainsFunc(logged.Batch.Operations[index].Changes, isRename) {
-					return true, nil
-				}
-			}
-		}
-		firstVersion += uint64(len(answer.Log))
-	}
-	return false, nil
+	return s.volume.scanLog(ctx, s.path, firstVersion, lastVersion, isRename)
 }

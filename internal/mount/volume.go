@@ -18,6 +18,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -99,7 +100,8 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, inodeMask uint64) *volume {
 	return &volume{
 		Store: content.Store{
-			Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache, UploadLimit: content.NewUploadLimit(),
+			Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache,
+			UploadLimit: content.NewUploadLimit(), DownloadLimit: content.NewDownloadLimit(),
 		},
 		prefix: f.config.Prefix, inodeMask: inodeMask, locks: map[lockKey]*ownedLock{}, flockedIDs: map[uint64]bool{},
 		pathLock: semaphore.NewWeighted(exclusiveWeight), bases: makeBaseTable(&f.threads),
@@ -171,6 +173,34 @@ func (f *fileSystem) commitOperation(
 		}
 		return err
 	}
+}
+
+// scanLog reports whether a batch from firstVersion to lastVersion has applied a change that isMatch selects.
+// isMatch gets only kinds and paths, and may get only the changes that write prefix.
+func (v *volume) scanLog(
+	ctx context.Context, prefix string, firstVersion, lastVersion uint64, isMatch func(history.Change) bool,
+) (isFound bool, _ error) {
+	query := history.Query{Kind: history.QueryLog, Path: prefix, WithoutAttributes: true, AtVersion: true, Version: firstVersion}
+	for query.Version <= lastVersion {
+		query.Limit = uint32(lastVersion - query.Version + 1)
+		result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
+		if err != nil {
+			return false, err
+		}
+		log := result.Answer.Log
+		if len(log) == 0 || log[0].Batch.Version != query.Version {
+			return false, engine.ErrVersionPruned
+		}
+		for i := range log {
+			for index, operation := range log[i].Batch.Operations {
+				if log[i].Results[index].Status == history.StatusOK && slices.ContainsFunc(operation.Changes, isMatch) {
+					return true, nil
+				}
+			}
+		}
+		query.Version += uint64(len(log))
+	}
+	return false, nil
 }
 
 // conditionError is an engine.ErrConditionFailed with its condition.

@@ -52,15 +52,16 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 				if err := e.draft.CheckWrite(offset, int64(len(data))); err != nil {
 					return err
 				}
-				err = f.checkQuota(ctx, h, offset, int64(len(data)))
+				if err = f.checkQuota(ctx, h, offset, int64(len(data))); err == nil {
+					err = e.draft.WaitForSpace(ctx)
+				}
+			} else if !e.hasFailedUpload {
+				e.hasFailedUpload = e.draft.WaitForSpace(ctx) != nil
 			}
 			// A refused append leaves no gap, so the earlier ones are still saved, and later ones may succeed.
 			if err != nil && e.isAppend && change.isAppend {
 				e.split = nil
 				return err
-			}
-			if err == nil {
-				err = e.draft.WaitForSpace(ctx)
 			}
 			if err == nil {
 				err = e.draft.WriteAt(data, offset)

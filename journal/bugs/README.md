@@ -159,6 +159,18 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The outcome of the mount's untested cases](mount-leads.md)
 - [A full cache disk and a restart hid a conflict](mount-full-cache-loses-bases.md)
 - [A copy of another user's log had an outdated base](mount-read-of-appends-is-outdated.md)
+- [A lock left the kernel with the earlier size of its file](mount-lock-leaves-earlier-size.md)
+- [A mapping erased a write through its process's other descriptor](mount-mapping-erases-joined-write.md)
+- [A descriptor that was opened under a lock missed its holder's writes](mount-open-under-lock-is-not-joined.md)
+- [A reader that had lost its lock read a later version](mount-broken-lock-reads-later-version.md)
+- [The next holder of a lock read a refused save](mount-lock-waiter-reads-refused-save.md)
+- [An unlock did not save the mapping of another file](mount-unlock-skips-other-mapping.md)
+- [A directory's time missed other machines' files above 500 names, and under a lock](mount-large-directory-time.md)
+- [Vim took a save just after a listing for a conflict](mount-stale-stat-stops-vim-save.md)
+- [An outage stopped an open log, and dropped mapped writes](mount-outage-stops-open-log.md)
+- [An editor that duplicated a descriptor replaced a colleague's save](mount-editor-counts-as-shell.md)
+- [A full cache disk refused each lock](mount-full-cache-refuses-locks.md)
+- [A mount's memory grew with its concurrent readers](mount-readers-exceed-memory.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)
@@ -363,8 +375,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A proxy's copy of a repetition got a false conflict](copied-repetition-false-conflict.md)
 - [A PUT that arrived gradually at a paused gateway undid a deletion](paused-gateway-missed-deletion.md)
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
-- Open: [Another machine adds a file to a large directory: that directory's time stays, so programs that cache by it miss the file](open-mount-directory-time-hides-remote-file.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
+- Open: [An unlock publishes an unrelated, incomplete file](open-mount-unlock-publishes-unrelated-file.md)
+- Open: [An open fails in a directory that is replaced twice during the call](open-mount-swapped-directory-is-stale.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
@@ -382,7 +395,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An append starved behind a faster editor](append-starved-behind-editor.md)
 - [A download failed on a slow link](stripe-timed-out-on-slow-link.md)
 - [A distant gateway made a node without a slot seem unreachable](distant-gateway-blamed-spare-node.md)
-- Open: [Vim opens a file within 1 s of a listing and of another machine's save: it warns that the file has changed, and `vim -es` saves nothing](open-mount-stale-stat-stops-vim-save.md)
 - [`put -r` from two merged working copies replaces a colleague's save](merged-working-copies.md)
 - [`get` replaces a file whose writer the kernel does not show](open-invisible-writer.md)
 - [A write that took the controllers over 2 s never ended](slow-controller-write-restarted.md)

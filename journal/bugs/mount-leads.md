@@ -8,7 +8,7 @@ The authors and testers of earlier fixes, all models, had reported these without
 | A cached read under a lock gives a false conflict | [Fixed](mount-cached-read-under-lock.md) |
 | An `RWF_DSYNC` append above 1 MiB is saved in parts | [Fixed](mount-long-writev-append-is-split.md) |
 | A full cache disk and a restart lose bases | [Fixed](mount-full-cache-loses-bases.md) |
-| A full cache disk refuses each lock | Shows: `TestKnownBugFullCacheDiskRefusesLocks`. A lock without its record would not fence its holder after a restart |
+| A full cache disk refuses each lock | [Fixed](mount-full-cache-refuses-locks.md) |
 | Two mounts that change disjoint locked ranges at once conflict | Shows: `TestKnownBugDisjointLockedRangesConflict`. Both edits are kept. No fix was tried; it would have to move an edit's ranges to the current version |
 | A direct read misses appends | Not run again. Such a read at the end of the file refreshes the size (`followAppends`) |
 | `hidepid` has only a unit test | Tried once with `hidepid=2` and a mount without `CAP_SYS_PTRACE`: an outdated editor got its conflict, and a new process could save |

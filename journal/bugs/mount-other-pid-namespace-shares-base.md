@@ -19,3 +19,4 @@ The first version also gave a base to `perl -pi`, which closes its input after i
 **Test.** `TestPrivilegedSetups`: `HiddenViewerAdvancesNoEditor`, `HiddenProcessSavesAfterReload` and `HiddenProcessesSaveUnderLock` failed before.
 
 **Cost.** On such a mount, the first change of a known file after a colleague's save is refused even after a reload, also for Git, unless it is made under a lock or through the descriptor that has read it. It succeeds after another read. A new process may get the lock owner of an ended one, and with it one false conflict.
+`TestKnownBugHiddenProcessIsRefusedAfterReload` shows the refusal. The lock owner is all that could tell a reload from a viewer's read, and the attempt with it, above, lost saves.

@@ -10,4 +10,4 @@ Found by an independent test of the mount, by a model.
 
 **Test.** `TestConflicts/ShellSavesInTurn`, which failed before. `ChildOfCreator` shows that an editor's viewer still does not count.
 
-**Cost.** An editor that has created its document, and duplicates descriptors as a shell does, is not protected from its own child's read.
+**Cost.** At first, [an editor that duplicates descriptors](mount-editor-counts-as-shell.md) counted as a shell.

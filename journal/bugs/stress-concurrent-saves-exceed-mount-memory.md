@@ -15,4 +15,4 @@ The wait counts towards `--timeout` only while the earlier uploads find no quoru
 
 **Cost.** At most 48 files above 256 KiB are uploaded at once, which can lower the throughput of more writers on a distant link.
 
-**Left.** The same test saw 1.8 GiB with 500 concurrent readers. A like limit on fetches would let the reads of an unavailable file block those of others.
+The same test saw 1.8 GiB with [500 concurrent readers](mount-readers-exceed-memory.md).

@@ -22,6 +22,7 @@ import (
 
 // cachedNameTests change a file on the second mount while the kernel has its name, size or pages cached for the first.
 var cachedNameTests = map[string]func(*testing.T, *fixture){
+	"StatAfterListing":          testStatAfterListing,
 	"OpenAfterListingAndAppend": testOpenAfterListingAndAppend, "OpenBesideStat": testOpenBesideStat,
 	"OpenOfReplacedLink": testOpenOfReplacedLink, "OpenWithoutLookup": testOpenWithoutLookup, "RenameToOwnName": testRenameToOwnName,
 	"RemovalOfCachedName": testRemovalOfCachedName, "ReusedSnapshotName": testReusedSnapshotName,
@@ -264,5 +265,16 @@ func testOpenBesideChangeOfMode(t *testing.T, f *fixture) {
 		isDone.Store(true)
 		require.NoError(t, cmp.Or(err, changes.Wait(), earlier.Close()))
 		require.Equal(t, fmt.Sprint(index), string(content))
+	}
+}
+
+// testStatAfterListing makes each stat in a new process, as an editor that starts does.
+func testStatAfterListing(t *testing.T, f *fixture) {
+	for name, change := range map[string]string{
+		"overwritten": "printf longer >$name", "appended": "printf ing >>$name", "replaced": "printf longer >new; mv new $name",
+	} {
+		f.PutFile(name, []byte("old"))
+		script := fmt.Sprintf("name=%s; ls -l >/dev/null; (cd %s; %s); stat -c %%s $name", name, f.second.directory, change)
+		require.Equal(t, "6\n", f.first.requireScript(script), name)
 	}
 }

@@ -25,6 +25,7 @@ var directoryTests = map[string]func(*testing.T, *fixture){
 	"ReturnedDirectory": testReturnedDirectory, "DirectoryReturnsByName": testDirectoryReturnsByName,
 	"RefilledUnmarkedDirectory": testRefilledUnmarkedDirectory, "UnmarkedDirectoryOutlivesItsFiles": testUnmarkedDirectoryOutlivesItsFiles,
 	"UnmarkedDirectoryWithoutHistory": testUnmarkedDirectoryWithoutHistory,
+	"TimeOfLargeDirectory":            testTimeOfLargeDirectory,
 	"DirectoryTimeFollowsOtherMount":  testDirectoryTimeFollowsOtherMount,
 }
 
@@ -253,5 +254,30 @@ func testDirectoryTimeFollowsOtherMount(t *testing.T, f *fixture) {
 		waitUntil(t, func() bool { return f.first.statFile(directory).Mtim != before })
 		f.first.listNames("unchanged")
 		require.Equal(t, unchanged, f.first.statFile("unchanged").Mtim)
+	}
+}
+
+// testTimeOfLargeDirectory changes the second page of a listing.
+func testTimeOfLargeDirectory(t *testing.T, f *fixture) {
+	const nameCount, batchSize = 2100, 700
+	for first := 0; first < nameCount; first += batchSize {
+		batch := f.NewBatch()
+		for index := range batchSize {
+			require.NoError(t, batch.Put(t.Context(), fmt.Sprintf("frames/%04d", first+index), strings.NewReader(""), client.PutOptions{}))
+		}
+		_, err := batch.Commit(t.Context())
+		require.NoError(t, err)
+	}
+	f.PutFile("small/old", nil)
+	f.first.listNames("frames")
+	before := f.first.statFile("frames").Mtim
+	for index, name := range []string{"elsewhere", "frames/0000", "frames/new"} {
+		f.PutFile(name, []byte("content"))
+		// A directory that is listed later shows when the kernel's cache has expired.
+		f.first.listNames("small")
+		clock := f.first.statFile("small").Mtim
+		f.PutFile(fmt.Sprint("small/", index), nil)
+		waitUntil(t, func() bool { return f.first.statFile("small").Mtim != clock })
+		require.Equal(t, name == "frames/new", f.first.statFile("frames").Mtim != before, name)
 	}
 }

@@ -138,6 +138,7 @@ func TestAppendsLeaveNoSilentGap(t *testing.T) {
 	} else {
 		require.Contains(t, []string{"1", "12"}, readStoredFile())
 	}
+	t.Run("OpenFilesOutlastOutage", func(t *testing.T) { testOpenFilesOutlastOutage(t, f, nodes) })
 }
 
 func TestKilledMount(t *testing.T) {

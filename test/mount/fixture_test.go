@@ -55,6 +55,7 @@ type mount struct {
 	directory, cacheDirectory, logPath string
 	command                            *exec.Cmd
 	hasExited                          chan struct{}
+	isKilled                           atomic.Bool
 }
 
 // fixture is one allocation with two mounts.
@@ -63,6 +64,8 @@ type fixture struct {
 	first, second *mount
 	// cloneFlags apply to the mounts that are started later.
 	cloneFlags uintptr
+	// capabilities, unless empty, are the only ones of those mounts, in the syntax of setpriv.
+	capabilities string
 }
 
 // newFixture passes flags to both mounts.
@@ -102,6 +105,10 @@ func (f *fixture) startMountWithCache(directory, cacheDirectory string, argument
 	m := &mount{t: t, directory: directory, cacheDirectory: cacheDirectory, hasExited: make(chan struct{})}
 	m.logPath = filepath.Join(t.TempDir(), "log")
 	m.command = f.Cluster.NewCommand(append(append([]string{"mount", "--cache-dir", m.cacheDirectory}, arguments...), directory)...)
+	if f.capabilities != "" {
+		launcher := exec.Command("setpriv", "--inh-caps=-all", "--bounding-set=-all,"+f.capabilities, m.command.Path)
+		m.command.Path, m.command.Args = launcher.Path, append(launcher.Args, m.command.Args[1:]...)
+	}
 	log, err := os.Create(m.logPath)
 	require.NoError(t, err)
 	defer log.Close()
@@ -137,6 +144,7 @@ func waitUntil(t *testing.T, condition func() bool) {
 }
 
 func (m *mount) stopProcess(signal syscall.Signal) (exitCode int) {
+	m.isKilled.Store(signal == syscall.SIGKILL)
 	_ = m.command.Process.Signal(signal)
 	<-m.hasExited
 	return m.command.ProcessState.ExitCode()

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -17,7 +18,8 @@ import (
 var indirectSaveTests = map[string]func(*testing.T, *fixture){
 	"FileReturnsAfterDirectoryRename": testFileReturnsAfterDirectoryRename, "CopyAfterRefusedRename": testCopyAfterRefusedRename,
 	"SecondRename": testSecondRename, "ShellSavesInTurn": testShellSavesInTurn, "ChildOfCreator": testChildOfCreator,
-	"RefusedTruncationOfLog": testRefusedTruncationOfLog, "ReopenedOutput": testReopenedOutput,
+	"ChildOfEditorWithDuplicates": testChildOfEditorWithDuplicates,
+	"RefusedTruncationOfLog":      testRefusedTruncationOfLog, "ReopenedOutput": testReopenedOutput,
 	"AppendAfterFailedSave": testAppendAfterFailedSave, "OpenBeforeLockIsNoRead": testOpenBeforeLockIsNoRead,
 	"CreationByAppend": testCreationByAppend, "MappedWritesBeyondQuota": testMappedWritesBeyondQuota,
 	"DeletionBeforeRename": testDeletionBeforeRename, "SingleBackup": testSingleBackup,
@@ -83,6 +85,19 @@ func testShellSavesInTurn(t *testing.T, f *fixture) {
 // testChildOfCreator lets an editor that has never read its new document start a viewer.
 func testChildOfCreator(t *testing.T, f *fixture) {
 	f.first.writeFile("cut.edl", "original")
+	f.PutFile("cut.edl", []byte("theirs"))
+	require.Equal(t, "theirs", f.first.requireScript("cat cut.edl"))
+	require.ErrorIs(t, saveInPlace(f.first.getPath("cut.edl"), "ours"), syscall.ESTALE)
+	f.RequireFile("cut.edl", []byte("theirs"))
+}
+
+// testChildOfEditorWithDuplicates closes descriptors as a shell does for a redirection.
+func testChildOfEditorWithDuplicates(t *testing.T, f *fixture) {
+	file := f.first.openFile("cut.edl", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, cmp.Or(err, unix.Close(duplicate)))
+	writeText(t, file, "original")
+	require.NoError(t, file.Close())
 	f.PutFile("cut.edl", []byte("theirs"))
 	require.Equal(t, "theirs", f.first.requireScript("cat cut.edl"))
 	require.ErrorIs(t, saveInPlace(f.first.getPath("cut.edl"), "ours"), syscall.ESTALE)

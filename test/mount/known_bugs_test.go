@@ -4,9 +4,11 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,8 +33,50 @@ func TestKnownBugUntracedCallIsMisjudged(t *testing.T) {
 	mounts := [2]*mount{f.startIsolatedMount(), f.startIsolatedMount()}
 	err := unix.Mkdir(replaceCachedDirectory(f, mounts[0], "out")+"/frames", 0o755)
 	require.True(t, errors.Is(err, unix.ESTALE) || errors.Is(err, unix.EEXIST), "mkdir: %v", err)
-	tornCount := appendLongRecords(f, mounts, "log", appendManyBuffers)
+	tornCount := appendLongRecords(f, mounts, "log", appendSynchronously)
 	t.Skipf("expected failure: mkdir of an existing directory: %v; torn records: %d", err, tornCount)
+}
+
+func TestKnownBugHiddenProcessIsRefusedAfterReload(t *testing.T) {
+	requireRoot(t)
+	f := newFixture(t, startCluster(t))
+	m := f.startIsolatedMount()
+	for _, content := range []string{"original", "theirs"} {
+		f.PutFile("file", []byte(content))
+		m.requireFile("file", content)
+	}
+	require.ErrorIs(t, saveWithoutFork("InPlace", m.getPath("file"), "merged"), unix.ESTALE, "the bug is fixed: remove the known issue")
+	require.Equal(t, []string{"merged"}, f.second.readConflictCopies())
+}
+
+func TestKnownBugUnlockPublishesUnrelatedFile(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	lock := f.first.openFile("lock", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, lockFile(lock, unix.LOCK_EX))
+	writeText(t, f.first.openFile("render", os.O_WRONLY|os.O_CREATE), "first half")
+	require.NoError(t, lockFile(lock, unix.LOCK_UN))
+	require.FileExists(t, f.second.getPath("render"), "the bug is fixed: remove the known issue")
+}
+
+func TestKnownBugCachedPagesOutlastALockOnAReplacedFile(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	f.PutFile("file", []byte("old"))
+	holder, viewer := f.first.openFile("file", os.O_RDONLY), f.first.startShell()
+	require.Empty(t, viewer.runCommand("exec 3<file"))
+	f.PutFile("file", []byte("new"))
+	require.NoError(t, lockFile(holder, unix.LOCK_SH))
+	require.Equal(t, "old", viewer.runCommand("cat <&3"))
+	require.Equal(t, "old", readStart(holder), "the bug is fixed: expect ESTALE, and remove the known issue")
+}
+
+// It is a race, so only a skip reports it.
+func TestKnownBugOpenFailsInADirectoryThatIsSwappedTwice(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	f.PutFile("current/file", nil)
+	output := f.second.requireScript(fmt.Sprintf(`mkdir next; touch next/file
+		(for i in $(seq 30); do mv current old && mv next current && mv old next || break; done; touch done) &
+		until [ -e done ]; do LC_ALL=C cat %s 2>&1 || true; done; wait`, f.first.getPath("current/file")))
+	t.Skipf("expected failure: opens with ESTALE: %d", strings.Count(output, "Stale file handle"))
 }
 
 func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
@@ -55,14 +99,6 @@ func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
 	copies := readMatchingFiles(t, f.second.getPath("file.conflict-partial-*"))
 	require.True(t, slices.Equal([]string{"ours" + string(make([]byte, 1<<20-4))}, copies), "expected a copy of the changed range")
 	f.RequireFile("file", []byte("theirs"))
-}
-
-func TestKnownBugFullCacheDiskRefusesLocks(t *testing.T) {
-	requireRoot(t)
-	f := newFixture(t, startCluster(t))
-	f.PutFile("file", nil)
-	m := f.startMountWithCache(t.TempDir(), makeFullDirectory(t), f.GetName())
-	require.ErrorIs(t, lockFile(m.openFile("file", os.O_RDWR), unix.LOCK_EX), unix.ENOLCK, "the bug is fixed: remove the known issue")
 }
 
 func TestKnownBugDisjointLockedRangesConflict(t *testing.T) {

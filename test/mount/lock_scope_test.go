@@ -104,6 +104,23 @@ func testUnlockSavesJournal(t *testing.T, f *fixture) {
 	}
 }
 
+func testDatabaseUnlockKeepsOtherFiles(t *testing.T, f *fixture) {
+	const sqliteLockOffset = 1 << 30
+	f.PutFile("clips.db", nil)
+	f.PutFile("render", []byte("old"))
+	database := f.first.openFile("clips.db", os.O_RDWR)
+	require.NoError(t, lockRange(database, unix.F_WRLCK, sqliteLockOffset, 512))
+	render := f.first.openFile("render", os.O_WRONLY|os.O_TRUNC)
+	writeText(t, render, "first half, ")
+	writeText(t, f.first.openFile("clips.db-journal", os.O_RDWR|os.O_CREATE), "undo")
+	require.NoError(t, lockRange(database, unix.F_UNLCK, 0, 0))
+	f.RequireFile("clips.db-journal", []byte("undo"))
+	f.RequireFile("render", []byte("old"))
+	writeText(t, render, "second half")
+	require.NoError(t, render.Close())
+	f.RequireFile("render", []byte("first half, second half"))
+}
+
 // testConflictOfAnotherFile writes an unrelated file under a lock, as another thread of the holder may.
 func testConflictOfAnotherFile(t *testing.T, f *fixture) {
 	f.PutFile("database", []byte("old"))
@@ -198,16 +215,17 @@ func testLostLockFencesEndedWriter(t *testing.T, f *fixture) {
 	f.RequireFile("data", []byte("old"))
 }
 
-func testRestartKeepsFence(t *testing.T, f *fixture) { checkFenceAfterRestart(t, f, syscall.SIGKILL) }
-
-func testCleanRestartKeepsLock(t *testing.T, f *fixture) {
-	checkFenceAfterRestart(t, f, syscall.SIGTERM)
+func testRestartKeepsFence(t *testing.T, f *fixture) {
+	checkFenceAfterRestart(t, f, f.startMount(f.GetName()), syscall.SIGKILL)
 }
 
-func checkFenceAfterRestart(t *testing.T, f *fixture, signal syscall.Signal) {
+func testCleanRestartKeepsLock(t *testing.T, f *fixture) {
+	checkFenceAfterRestart(t, f, f.startMount(f.GetName()), syscall.SIGTERM)
+}
+
+func checkFenceAfterRestart(t *testing.T, f *fixture, restarted *mount, signal syscall.Signal) {
 	requirePrograms(t, "flock")
 	f.PutFile("lock", nil)
-	restarted := f.startMount(f.GetName())
 	holder, path := restarted.startJob(`flock lock sh -c "$JOB" &`), restarted.getPath("result")
 	restarted.stopProcess(signal)
 	restarted = f.startMountWithCache(restarted.directory, restarted.cacheDirectory, f.GetName())

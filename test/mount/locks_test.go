@@ -27,7 +27,11 @@ func TestLocks(t *testing.T) {
 		"UnlockWaitsForTruncation": testUnlockWaitsForTruncation, "CopyFromUnrefreshedFile": testCopyFromUnrefreshedFile,
 		"ConflictOfAnotherFile": testConflictOfAnotherFile, "CleanRestartKeepsLock": testCleanRestartKeepsLock,
 		"ReadUnderLockBesideViewer": testReadUnderLockBesideViewer, "HolderReadsOwnWrites": testHolderReadsOwnWrites,
-		"FailedJournalKeepsDatabase": testFailedJournalKeepsDatabase,
+		"FailedJournalKeepsDatabase": testFailedJournalKeepsDatabase, "DatabaseUnlockKeepsOtherFiles": testDatabaseUnlockKeepsOtherFiles,
+		"LockExpiresDirectoryTimes": testLockExpiresDirectoryTimes, "BrokenLockGetsNoLaterPages": testBrokenLockGetsNoLaterPages,
+		"WaiterReadsNoRefusedSave": testWaiterReadsNoRefusedSave, "UnlockSavesOtherMapping": testUnlockSavesOtherMapping,
+		"MappingKeepsOtherWrites": testMappingKeepsOtherWrites, "OpenUnderLockIsJoined": testOpenUnderLockIsJoined,
+		"LocksGiveCurrentSize": testLocksGiveCurrentSize, "LockSetsSizeWithoutStat": testLockSetsSizeWithoutStat,
 	})
 }
 

@@ -76,8 +76,8 @@ func testVim(t *testing.T, f *fixture) {
 	const vim = "vim -N -u NONE -i NONE -es "
 	f.first.requireScript("mkdir yes no auto; for mode in *; do echo start >$mode/file; done")
 	// An empty backupskip makes Vim back up a temporary file too.
-	// Vim calls stat before its open, and asks at its save if that time was outdated. The open by cat makes it current.
-	words := f.runInTurn("for mode in *; do cat $mode/file; " + vim +
+	// Vim calls stat before its open, and asks at its save if that time was outdated.
+	words := f.runInTurn("for mode in *; do ls -l $mode; " + vim +
 		`"+set backupskip= backupcopy=$mode" "+\$put ='$word'" +wq $mode/file; done`)
 	for _, mode := range []string{"yes", "no", "auto"} {
 		require.Equal(t, "start\n"+words, f.second.requireScript("cat "+mode+"/file"), "backupcopy=%s", mode)

@@ -95,7 +95,12 @@ func TestRandomFaults(t *testing.T) {
 			for index := 0; faultIndex.Load() < int64(faultCount); index++ {
 				for name, addWord := range methods {
 					word := fmt.Sprintf("%s-%d-%d", name, mountIndex, index)
-					err := addWord(mounts[mountIndex].Load(), word)
+					m := mounts[mountIndex].Load()
+					err := addWord(m, word)
+					// The kernel gives EIO for a request or a reply that it was copying when the mount died.
+					if errors.Is(err, syscall.EIO) && m.isKilled.Load() && !strings.Contains(m.readLog(), "level=ERROR") {
+						err = syscall.ECONNABORTED
+					}
 					if results.Store(word, err); err == nil {
 						successCount.Add(1)
 					} else {

@@ -7,16 +7,17 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
-
-// These tests need a mount that may trace its callers.
 
 // replaceCachedDirectory returns the path on m of a directory that another mount has replaced since the kernel cached its name.
 func replaceCachedDirectory(f *fixture, m *mount, name string) string {
@@ -69,11 +70,43 @@ func appendManyBuffers(descriptor int, letter byte) error {
 	return err
 }
 
+func appendSynchronously(descriptor int, letter byte) error {
+	_, err := unix.Pwritev2(descriptor, [][]byte{bytes.Repeat([]byte{letter}, 1<<20+5000), []byte("\n")}, -1, unix.RWF_DSYNC)
+	return err
+}
+
 func testLongAppendCalls(t *testing.T, f *fixture) {
 	mounts := [2]*mount{f.first, f.second}
 	require.Zero(t, appendLongRecords(f, mounts, "vectors", appendManyBuffers))
-	require.Zero(t, appendLongRecords(f, mounts, "synchronous", func(descriptor int, letter byte) error {
-		_, err := unix.Pwritev2(descriptor, [][]byte{bytes.Repeat([]byte{letter}, 1<<20+5000), []byte("\n")}, -1, unix.RWF_DSYNC)
-		return err
-	}))
+	require.Zero(t, appendLongRecords(f, mounts, "synchronous", appendSynchronously))
+}
+
+func testUntracedLongAppendCalls(t *testing.T, f *fixture) {
+	m := f.startIsolatedMount()
+	f.PutFile("log", nil)
+	runWithoutFork(func() {
+		// A request has at most 256 buffers, so this one may be the first part of a writev.
+		log := m.openFile("log", os.O_WRONLY|os.O_APPEND)
+		startedAt := time.Now()
+		writeText(t, log, strings.Repeat("a", 256))
+		require.NoError(t, m.openFile("log", os.O_WRONLY|os.O_APPEND).Sync())
+		require.Greater(t, time.Since(startedAt), 250*time.Millisecond, "another descriptor's save waits for the remainder")
+		require.NoError(t, log.Close())
+	})
+	f.RequireFile("log", bytes.Repeat([]byte("a"), 256))
+}
+
+// testCapabilitiesOfUnit gives a mount those of the systemd unit, and CAP_SYS_ADMIN in place of fusermount3.
+func testCapabilitiesOfUnit(t *testing.T, f *fixture) {
+	requirePrograms(t, "setpriv")
+	unit, err := os.ReadFile("../../deploy/systemd/ostraka-mount@.service")
+	require.NoError(t, err)
+	f.capabilities = "+sys_admin"
+	for _, match := range regexp.MustCompile(`\bCAP_(\w+)`).FindAllSubmatch(unit, -1) {
+		f.capabilities += ",+" + strings.ToLower(string(match[1]))
+	}
+	path := replaceCachedDirectory(f, f.startSharedMount(), "out") + "/frames"
+	output, err := exec.Command("sh", "-c", "LC_ALL=C "+asOtherUser+"mkdir "+path).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "File exists")
 }

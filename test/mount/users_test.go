@@ -38,6 +38,8 @@ func TestPrivilegedSetups(t *testing.T) {
 		"HiddenProcessesSaveUnderLock": testHiddenProcessesSaveUnderLock, "OtherUserRenamesFailedSave": testOtherUserRenamesFailedSave,
 		"HiddenProcessClosesAfterRename": testHiddenProcessClosesAfterRename, "HiddenCopyOutAndBack": testHiddenCopyOutAndBack,
 		"CopyAndTruncateOtherUsersLog": testCopyAndTruncateOtherUsersLog,
+		"UntracedLongAppendCalls":      testUntracedLongAppendCalls, "CapabilitiesOfUnit": testCapabilitiesOfUnit,
+		"LocksOnFullCacheDisk": testLocksOnFullCacheDisk,
 	})
 }
 
@@ -67,12 +69,26 @@ func testTwoUsers(t *testing.T, f *fixture) {
 	require.Len(t, m.readConflictCopies(), 2)
 }
 
-func makeFullDirectory(t *testing.T) string {
+func makeSmallDirectory(t *testing.T) string {
 	directory := t.TempDir()
-	skipUnless(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "size=64k"))
+	skipUnless(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "size=512k"))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	return directory
+}
+
+func fillDirectory(t *testing.T, directory string) string {
 	require.ErrorIs(t, os.WriteFile(directory+"/filler", make([]byte, 1<<20), 0o600), syscall.ENOSPC)
 	return directory
+}
+
+func makeFullDirectory(t *testing.T) string { return fillDirectory(t, makeSmallDirectory(t)) }
+
+func testLocksOnFullCacheDisk(t *testing.T, f *fixture) {
+	m := f.startMountWithCache(t.TempDir(), makeSmallDirectory(t), f.GetName())
+	fillDirectory(t, m.cacheDirectory)
+	// Each lock must free its spare record.
+	m.requireScript("for i in $(seq 70); do flock lock true; done")
+	checkFenceAfterRestart(t, f, m, syscall.SIGKILL)
 }
 
 func testFullCacheDisk(t *testing.T, f *fixture) {

@@ -77,6 +77,13 @@ func (c *Cache) HasSpaceForReadAhead() bool {
 	return c.unreadBytes < c.capacity/2
 }
 
+// isFullOfReadAhead is true once any further read-ahead would evict blocks that are yet to be read.
+func (c *Cache) isFullOfReadAhead() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unreadBytes >= c.capacity/4*3
+}
+
 // AddBlob stores the whole content of a blob of at most one stripe. data must not be modified afterwards.
 func (c *Cache) AddBlob(allocation cluster.AllocationID, blob history.Blob, data []byte) {
 	c.mutex.Lock()

@@ -30,7 +30,7 @@ func (r *ReadAhead) RecordRead(version *Version, offset, length int64) {
 		r.nextOffset, r.sequentialBytes, r.requestedEnd = offset, 0, offset
 	}
 	r.nextOffset, r.sequentialBytes = max(r.nextOffset, offset+length), r.sequentialBytes+length
-	if r.sequentialBytes < minSequentialBytes {
+	if r.sequentialBytes < minSequentialBytes || version.source.Cache.isFullOfReadAhead() {
 		return
 	}
 	window := min(readAheadFactor*r.sequentialBytes, maxReadAhead)

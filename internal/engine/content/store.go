@@ -21,6 +21,8 @@ type Store struct {
 	Cache      *Cache
 	// UploadLimit may be nil for a store with one draft.
 	UploadLimit *UploadLimit
+	// DownloadLimit may be nil for a store with one reader.
+	DownloadLimit *DownloadLimit
 	// Timeout is the time for which each step is repeated while there is no quorum.
 	Timeout time.Duration
 	// Lifetime bounds the downloads.
@@ -73,7 +75,9 @@ func (s *Store) MakeSource(file engine.ReadFile) Source {
 	download := func(extent history.Extent) (data []byte, err error) {
 		mayBePruned := false
 		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
-			data, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent)
+			data, err = s.DownloadLimit.runDownload(s.Lifetime, extent.Length, func() ([]byte, error) {
+				return s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent)
+			})
 			if isOnlyAttempt := s.Timeout == 0; err == nil || isOnlyAttempt || errors.Is(err, wire.ErrOverloaded) {
 				return err
 			}

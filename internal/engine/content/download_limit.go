@@ -1,0 +1,33 @@
+package content
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// maxDownloadBytes bounds the content in transit, each byte of which takes about three of buffers. It is twice one reader's read-ahead.
+const maxDownloadBytes = 2 * maxReadAhead
+
+// DownloadLimit bounds the memory of the concurrent downloads from one allocation. It is safe for concurrent use.
+type DownloadLimit struct {
+	bytes *semaphore.Weighted
+}
+
+// NewDownloadLimit returns a limit without downloads.
+func NewDownloadLimit() *DownloadLimit {
+	return &DownloadLimit{bytes: semaphore.NewWeighted(maxDownloadBytes)}
+}
+
+// runDownload makes one attempt to download size bytes, once it has its turn. A nil limit makes none wait.
+// Each repetition waits again, so the readers of an unavailable file do not block the others.
+func (l *DownloadLimit) runDownload(ctx context.Context, size int64, attempt func() ([]byte, error)) ([]byte, error) {
+	if l != nil {
+		size = min(size, maxDownloadBytes)
+		if err := l.bytes.Acquire(ctx, size); err != nil {
+			return nil, err
+		}
+		defer l.bytes.Release(size)
+	}
+	return attempt()
+}

@@ -1,0 +1,93 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// The reply to a lock has no attributes, so after an adoption the kernel asks for the size at the holder's next read or lseek.
+// It discards a reply that any invalidation of the inode overtakes, and then uses the earlier size. So a lock stores the last byte
+// of a file that has grown, which sets the size at once. Nothing lowers it in that way, so the mount avoids invalidations instead.
+
+// kernelSize is the part of a node that keeps the kernel's size right under a lock.
+type kernelSize struct {
+	// refreshMutex is held while a lock updates the kernel, and attributeMutex while the lock of another file does.
+	refreshMutex, attributeMutex sync.Mutex
+	// hasUncachedAttributes means that the kernel asks for them at each use. attributeMutex guards it.
+	hasUncachedAttributes bool
+
+	// fileSystem.mutex guards the fields below. hasGrown means that the kernel may lack the end of an adopted version.
+	hasGrown bool
+	// shrunkAt is the last adoption of a shorter version, and pageReadAt the last cached read.
+	shrunkAt, pageReadAt time.Time
+}
+
+// recordAdoptedSize needs the mutex.
+func (k *kernelSize) recordAdoptedSize(previous, adopted int64) {
+	if k.hasGrown = k.hasGrown || adopted > previous; adopted < previous {
+		k.shrunkAt = time.Now()
+	}
+}
+
+// needsEmptyCache follows a lock through h, and reports whether its first read must reach the mount. The caller holds the mutex.
+func (h *fileHandle) needsEmptyCache() bool {
+	n := h.node
+	if !h.isUnread || time.Since(n.shrunkAt) > cacheTimeout || !h.hasReadLock() {
+		return h.isUnread
+	}
+	// Another holder may be asking for the size. Its read would have counted for h too, had it come after this lock.
+	if n.pageReadAt.After(n.shrunkAt) {
+		h.recordRead()
+	}
+	return false
+}
+
+// updateKernel gives the kernel the size of n, and drops its pages if they are outdated or isForced. A concurrent lock waits for that,
+// and does not repeat it. The caller holds no lock.
+func (f *fileSystem) updateKernel(ctx context.Context, n *node, isForced bool) error {
+	n.refreshMutex.Lock()
+	defer n.refreshMutex.Unlock()
+	var adopted entry
+	var isOutdated, hasGrown, hasAdoptedVersion bool
+	var inodes []*node
+	f.runLocked(func() {
+		adopted, isOutdated, hasAdoptedVersion, inodes = n.entry, n.hasOutdatedPages, n.hasAdoptedVersion, n.listInodes()
+		hasGrown = n.hasGrown && (n.edit == nil || n.edit.isAppend) && adopted.size > 0 && adopted.content != nil
+	})
+	if !isOutdated && !isForced {
+		return nil
+	}
+	if hasGrown {
+		lastByte := make([]byte, 1)
+		if err := adopted.content.ReadAt(ctx, lastByte, adopted.size-1); err != nil {
+			return err
+		}
+		// Otherwise a concurrent read would get the zeros behind the earlier end.
+		f.invalidatePages(n)
+		for _, inode := range inodes {
+			f.server.InodeNotifyStoreCache(inode.id, adopted.size-1, lastByte)
+		}
+	}
+	f.invalidatePages(n)
+	n.attributeMutex.Lock()
+	n.hasUncachedAttributes = hasAdoptedVersion
+	n.attributeMutex.Unlock()
+	f.runLocked(func() {
+		if n.entry.stamp == adopted.stamp {
+			n.hasOutdatedPages, n.hasGrown = false, false
+		}
+	})
+	return nil
+}
+
+// invalidateAttributes makes the next stat of n reach the mount.
+func (f *fileSystem) invalidateAttributes(n *node) {
+	n.attributeMutex.Lock()
+	defer n.attributeMutex.Unlock()
+	if !n.hasUncachedAttributes {
+		f.invalidateInodes(n, withoutPages)
+	}
+}

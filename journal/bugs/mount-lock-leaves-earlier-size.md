@@ -1,0 +1,17 @@
+# A lock left the kernel with the earlier size of its file
+
+Found by an independent test of the mount, by a model.
+
+**How it showed.** `mount_locked_write_at_stale_end_erases_record`: `lseek(SEEK_END)` under a lock gave the size from before another mount's save, and 219 of 3,684 records were overwritten. `mount_shared_lock_reads_stale_size` and `mount_sqlite_is_malformed_without_fault` read new content up to the old size. `mount_lock_leaves_old_size_for_mapping` lost a mapped write beyond it.
+
+**Cause.** The lock only invalidated the attributes. Mappings and `sendfile` never ask for them, and the kernel discards a reply that another invalidation overtakes. Each lock sent one for its holder's other files, and concurrent locks each sent their own.
+
+**Fix.** If the file has grown, the lock stores its last byte in the kernel's cache, which sets the size at once (internal/mount/kernel_size.go). No notification lowers a size, so the invalidations are avoided too: concurrent locks share one, and a node that has adopted a version has no cached attributes that another lock would have to expire.
+
+**Left.** After a save that shortens the file, an invalidation by another process's write or open can still overtake the holder's first request for the size. It would then see zeros up to the earlier end. That was not seen.
+
+**Test.** `TestLocks/LocksGiveCurrentSize` and `LockSetsSizeWithoutStat`, which failed before.
+
+**Cost.** Such a lock fetches the last block. Each `fstat` of that open file is a request to the mount.
+
+Earlier reports of "malformed" during faults may also have been harmless: SQLite 3.40 gives that message for `EIO` from a read.
