@@ -198,7 +198,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	e.size, e.modTime, e.saver, e.hasFailed, h.hasWritten = e.draft.GetSize(), time.Now(), h.opener, false, true
 	if change.writer != nil {
 		e.writers[change.writer.id] = true
-	} else if h.isClosed {
+	} else if h.isClosed && slices.Contains(n.handles, h) {
 		n.volume.lateSaves[h] = e.modTime.Add(mappingReleaseTimeout)
 	}
 	if h.changedEdit != e && !n.isUnlinked {
@@ -218,7 +218,9 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	} else {
 		f.scheduleAppends(n, e)
 	}
-	e.bindEdit(h, &change)
+	if e.bindEdit(h, &change); change.isMapped() {
+		e.bindMappedWrite(h, &change)
+	}
 	return err
 }
 

@@ -25,6 +25,8 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 		// The pages of a mapping are written in any order, and by no process.
 		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 			change.writer, change.isAppend = new(f.threads.findProcess(&in.InHeader)), in.Flags&syscall.O_APPEND != 0
+		} else {
+			h = f.findMappedWriter(h)
 		}
 		if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 			change.lockOwner = in.LockOwner

@@ -160,6 +160,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A full cache disk and a restart hid a conflict](mount-full-cache-loses-bases.md)
 - [A copy of another user's log had an outdated base](mount-read-of-appends-is-outdated.md)
 - [A lock left the kernel with the earlier size of its file](mount-lock-leaves-earlier-size.md)
+- [A mapped write counted for another process](mount-mapped-write-has-another-writer.md)
 - [A mapping erased a write through its process's other descriptor](mount-mapping-erases-joined-write.md)
 - [A descriptor that was opened under a lock missed its holder's writes](mount-open-under-lock-is-not-joined.md)
 - [A reader that had lost its lock read a later version](mount-broken-lock-reads-later-version.md)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -156,4 +157,59 @@ func testLockSetsSizeWithoutStat(t *testing.T, f *fixture) {
 	copy(mapping[6:], "AA")
 	require.NoError(t, lockFile(file, unix.LOCK_UN))
 	f.RequireFile("file", []byte("111122AA"))
+}
+
+// mapInChild makes the kernel send each mapped write to name through the handle of another process. Each command then runs in that.
+func (m *mount) mapInChild(name string) (runCommand func(string)) {
+	const program = `
+import fcntl, mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+mapping = mmap.mmap(descriptor, 1)
+for line in sys.stdin:
+    exec(line)
+    print(flush=True)`
+	child := exec.Command("python3", "-c", program, m.getPath(name))
+	input, inputErr := child.StdinPipe()
+	output, outputErr := child.StdoutPipe()
+	require.NoError(m.t, cmp.Or(inputErr, outputErr, child.Start()))
+	m.t.Cleanup(func() { _, _ = input.Close(), child.Wait() })
+	runCommand = func(command string) {
+		_, writeErr := io.WriteString(input, command+"\n")
+		_, readErr := output.Read(make([]byte, 1))
+		require.NoError(m.t, cmp.Or(writeErr, readErr))
+	}
+	runCommand("pass")
+	return runCommand
+}
+
+func testMappedWriteBesideIdleMapping(t *testing.T, f *fixture) {
+	requirePrograms(t, "python3")
+	mapTwice := func(name string) (*os.File, []byte, func(string)) {
+		f.PutFile(name, []byte("0"))
+		file := f.first.openFile(name, os.O_RDWR)
+		mapping := mapFile(t, file, 1)
+		runInChild := f.first.mapInChild(name)
+		f.second.writeFile(name, "1")
+		return file, mapping, runInChild
+	}
+
+	file, mapping, _ := mapTwice("locked")
+	require.NoError(t, lockFile(file, unix.LOCK_EX))
+	mapping[0]++
+	require.NoError(t, lockFile(file, unix.LOCK_UN))
+	f.RequireFile("locked", []byte("2"))
+
+	_, mapping, runInChild := mapTwice("outdated")
+	runInChild("fcntl.flock(descriptor, fcntl.LOCK_SH); mapping[0]; fcntl.flock(descriptor, fcntl.LOCK_UN)")
+	mapping[0] = 'X'
+	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), syscall.ESTALE)
+	f.RequireFile("outdated", []byte("1"))
+
+	file, mapping, runInChild = mapTwice("fenced")
+	runInChild("fcntl.flock(descriptor, fcntl.LOCK_SH); mapping[0]; fcntl.flock(descriptor, fcntl.LOCK_UN)")
+	require.NoError(t, lockFile(file, unix.LOCK_EX))
+	mapping[0] = 'X'
+	f.BreakLocks()
+	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
+	f.RequireFile("fenced", []byte("1"))
 }

@@ -32,6 +32,7 @@ func TestLocks(t *testing.T) {
 		"WaiterReadsNoRefusedSave": testWaiterReadsNoRefusedSave, "UnlockSavesOtherMapping": testUnlockSavesOtherMapping,
 		"MappingKeepsOtherWrites": testMappingKeepsOtherWrites, "OpenUnderLockIsJoined": testOpenUnderLockIsJoined,
 		"LocksGiveCurrentSize": testLocksGiveCurrentSize, "LockSetsSizeWithoutStat": testLockSetsSizeWithoutStat,
+		"MappedWriteBesideIdleMapping": testMappedWriteBesideIdleMapping,
 	})
 }
 
