@@ -12,6 +12,7 @@ The rule: a promise that a bug or a safety fix breaks keeps its text, and links 
 | A new save to a spread allocation needs only its own 7 nodes | It only "can begin" with them. The text is back, with its earlier limit |
 | `watch --since VERSION` resumes exactly | Only a position was promised. The text is back, with a link |
 | ffmpeg's frames keep their order | The exception for proxies lacked a link |
+| On a mount, appends do not tear, a lock updates its file, others see no unclosed save, and a reload ends a conflict | Each had an exception without a link |
 | An allocation exists until its deletion; a full disk serves deletions; a mount keeps both saves | Each contradicted a known issue without a link |
 
 ## Exceptions without a row
@@ -26,6 +27,7 @@ The manual states these, and did not at ddfcc8e. None has a row in the README or
 | A put with `IfFileID` keeps the ID | Not if its batch has renamed that file | [Two files would share it](bugs/batch-duplicates-file-id.md) |
 | Inode numbers are equal on all mounts | Not for the successor of a renamed directory without a marker | [Two directories would share one](bugs/mount-directories-share-inode.md) |
 | An open on a mount sees the last save | One without a name gets `ESTALE`, and an error about a name's type may be 1 s old | [The kernel's cache](bugs/mount-open-trusts-kernel-cache.md) |
+| A mount's lock is granted once it is free | It gets `ESTALE` beside unsaved changes to an earlier version, and `ENOLCK` beyond 64 locks on a full cache disk | Safety fixes for [open files](bugs/lock-covers-one-node.md) and [fences](bugs/lost-lock-fences-too-few.md) |
 | Of two users' overwrites, the later close conflicts | Before Linux 6.6 and without `O_TRUNC`, the write fails | [A safety fix](bugs/mount-second-user-is-refused.md) |
 | A save uploads only changed ranges, and holes take no space | Short gaps and holes are stored, and 24,000 long holes are the limit, where 25,000 passed | [Compaction](bugs/mount-sparse-save-fills-holes.md), which the manual had omitted |
 | A refused request changes nothing | A mount's rename may have stored a directory's marker | A bug of ddfcc8e, which by reading remains |

@@ -2,7 +2,7 @@
 
 Found by an independent test, by a model: `stress_snapshot_listing_scans_newer_files`.
 
-- Class: other promise. Promises: SN2, P6. Trigger: plain use, the workflow of docs/guide-rendering.md. An earlier lead ("a listing of an earlier version can time out"), in no list of known issues.
+- Class: other promise. Promises: a snapshot can be listed, and P6. Trigger: plain use, the workflow of docs/guide-rendering.md. An earlier lead ("a listing of an earlier version can time out"), in no list of known issues.
 - Steps: snapshot one input; store 1,000,000 files under `outputs/`; run `ostraka ls renders --at-snapshot job-412` 40 times at once.
 - Got: 40 of 40 exit with 4, "a read needs 6 of 10 nodes and has 9", after 120 s of node CPU. With 600,000 files one listing takes 0.7 s, and 4 of 30 fail. By extrapolation, a single one fails from about 4 million files. `get -r` and a mounted snapshot use the same query.
 - Repeated: 2 of 2. Control (outputs in another allocation): no failure, under 1 s of CPU.
