@@ -32,6 +32,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A controller on a full filesystem exited, and then discarded its state](controller-on-full-filesystem.md)
 - [Controllers lost their quorum, or did not regain it](controllers-lose-quorum.md)
 - [A node in a crash loop was never replaced](crash-loop-never-replaced.md)
+- [Recovering controllers denied an acknowledged access to the history](recovery-denies-history-access.md)
 - [A creation waited for members that were cut off](creation-waits-for-cut-off-members.md)
 - [A creation was acknowledged although no node had its name](creation-without-members.md)
 - [A controller voted and answered with a damaged database or log](damaged-controller-state.md)

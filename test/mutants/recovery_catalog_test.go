@@ -104,6 +104,9 @@ var _ = registerMutants([]mutant{
 	{"empty-disk-counts-as-heard", "test/model/controllers.TestPromisedRecordersOfAGroupLookLikeAReplacedRack", []edit{
 		{verificationFile, "		case shown.hasRecords:", "		case shown.hasRecords || shown.otherDiskID != nil:"},
 	}},
+	{"outdated-key-denies-history", "internal/node/node.TestMemberDeniesNoHistoryByAKeyThatMayBeOutdated", []edit{
+		{"node/node/dispatch.go", "status == wire.StatusOK && mayWronglyDenyRead(sender, request)", "false"},
+	}},
 	{"read-quorum-unreported", "internal/controlplane/server.TestStateIsIncompleteWhileAReadQuorumIsUnreported", []edit{
 		{recoveryQuorumFile, "cluster.DataCount - 1", "cluster.DataCount"},
 	}},

@@ -89,9 +89,9 @@ func (c *Client) GetCachedRights(peer security.Peer, allocation cluster.Allocati
 }
 
 // AuthorizePeer returns nil, ErrPermission or ErrUnavailable. It asks the
-// controllers before it denies, so a grant works as soon as it is made.
+// controllers before it denies, so a grant works as soon as it is made. It also renews a cached key with MayLackGrants.
 func (c *Client) AuthorizePeer(ctx context.Context, peer security.Peer, allocation cluster.AllocationID, access Access) error {
-	if c.HasCachedGrant(peer, allocation, access) {
+	if c.HasCachedGrant(peer, allocation, access) && !c.GetCachedRights(peer, allocation).MayLackHistory {
 		return nil
 	}
 	return c.authorize(ctx, peer.Name, allocation, access, func(key *Key) bool {

@@ -123,7 +123,7 @@ func GetKeyRights(k *Key, allocation cluster.AllocationID) history.Rights {
 	case k.History && !IsDataName(grant.Name):
 		return history.Rights{IsUser: true, Author: k.ID}
 	default:
-		return history.Rights{IsUser: true, OldestVersion: grant.OldestVersion, Author: k.ID}
+		return history.Rights{IsUser: true, OldestVersion: grant.OldestVersion, MayLackHistory: k.MayLackGrants, Author: k.ID}
 	}
 }
 

@@ -43,11 +43,14 @@ func (n *Node) Handle(sender Sender, kind wire.Kind, payload []byte, responder R
 		return false
 	}
 	allocation := request.(wire.AllocationRequest).GetAllocation()
-	if sender.HasCachedGrant(allocation, message.Access) {
+	if sender.HasCachedGrant(allocation, message.Access) && !mayWronglyDenyRead(sender, request) {
 		isDeferred := n.serveRequest(sender, request, len(payload), responder)
 		return kind == wire.KindStage && !isDeferred // The store has copied the fragment.
 	}
 	sender.Authorize(allocation, message.Access, func(status wire.Status) {
+		if status == wire.StatusOK && mayWronglyDenyRead(sender, request) {
+			status = wire.StatusNotReady
+		}
 		if status == wire.StatusOK {
 			n.serveRequest(sender, request, len(payload), responder)
 		} else {
@@ -55,6 +58,11 @@ func (n *Node) Handle(sender Sender, kind wire.Kind, payload []byte, responder R
 		}
 	})
 	return false
+}
+
+func mayWronglyDenyRead(sender Sender, request wire.Request) bool {
+	read, isRead := request.(*wire.Read)
+	return isRead && sender.GetRights(read.Allocation).MayWronglyDeny(&read.Query)
 }
 
 // handleBackground serves the requests of wire.AccessNode, and refuses any other.

@@ -7,8 +7,19 @@ type Rights struct {
 	IsUser bool
 	// OldestVersion is the lowest version that the sender may read or restore. The log starts above it.
 	OldestVersion uint64
+	// MayLackHistory means that the controllers may have lost a change that lifted OldestVersion.
+	MayLackHistory bool
 	// Author is the ID of the user's key.
 	Author string
+}
+
+// MayWronglyDeny reports whether StatusVersionNotGranted is a possible answer to query, and may be outdated.
+func (r Rights) MayWronglyDeny(query *Query) bool {
+	if !r.MayLackHistory || r.OldestVersion == 0 {
+		return false
+	}
+	readsFiles := query.Kind == QueryFile || query.Kind == QueryList
+	return query.Kind == QueryVersionAtTime || (readsFiles && query.AtVersion && query.Version < r.OldestVersion)
 }
 
 // Permits reports whether the sender, which has a write grant, may submit operation.

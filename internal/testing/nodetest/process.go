@@ -33,6 +33,8 @@ type Process struct {
 	LacksAdminRights bool
 	// OldestVersion is that of the grants of the process.
 	OldestVersion uint64
+	// MayLackHistory is that of its history.Rights.
+	MayLackHistory bool
 	// StaleGroup, if set, is what GetGroup returns in place of the current group.
 	StaleGroup *cluster.Group
 	// WireVersion, unless 0, replaces wire.MaxVersion on the connections that the process opens.
@@ -186,7 +188,7 @@ func (p *Process) IsNode() bool { return p.ID != 0 }
 
 // GetRights implements node.Sender.
 func (p *Process) GetRights(cluster.AllocationID) history.Rights {
-	return history.Rights{IsUser: p.LacksAdminRights, OldestVersion: p.OldestVersion}
+	return history.Rights{IsUser: p.LacksAdminRights, OldestVersion: p.OldestVersion, MayLackHistory: p.MayLackHistory}
 }
 
 // HasCachedGrant implements node.Sender.
