@@ -88,6 +88,9 @@ type Coordinator struct {
 	progressAt time.Duration
 	// roundEndedAt is when a write quorum last finished a round. The contact with one counts as progress up to that time.
 	roundEndedAt time.Duration
+	// preemptedAt is when a write quorum last answered the Prepare of a ballot that was too low.
+	preemptedAt time.Duration
+	unanswered  unansweredCalls
 
 	timer wire.Timer
 	// timerAt is when timer fires. wakeAt is the earliest time that the running advance has asked for.
@@ -292,12 +295,15 @@ func (c *Coordinator) expireSubmissions() {
 		return
 	}
 	if c.term != nil {
-		c.progressAt = max(c.progressAt, c.term.findProgress(c.env.Transport, c.now))
+		c.progressAt = max(c.progressAt, c.findProgress(c.term))
 	}
 	c.progressAt = max(c.progressAt, min(c.roundEndedAt, FindQuorumContact(c.env, c.allocation.Group)))
+	isPreparing := c.term != nil && !c.term.isActive()
 	getExpiry := func(s *Submission) time.Duration {
-		if c.progressAt <= s.submittedAt {
-			return s.submittedAt + s.getTimeout()
+		// A member whose disk hangs still answers the reads that preceded Prepare, so early progress alone lengthens no timeout.
+		awaitsFirstQuorum := isPreparing && max(c.roundEndedAt, c.preemptedAt) <= s.submittedAt
+		if c.progressAt <= s.submittedAt || (awaitsFirstQuorum && c.progressAt < s.submittedAt+s.getTimeout()) {
+			return max(s.submittedAt, c.progressAt) + s.getTimeout()
 		}
 		return c.progressAt + stallTimeout
 	}

@@ -97,6 +97,7 @@ func (c *Coordinator) advancePrepare(t *term) {
 		c.yieldToHolder(p.holder)
 	case hasEnoughReplies && t.fenced != 0:
 		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
+		c.preemptedAt = c.now
 		c.yieldTerm()
 	case p.plan != nil && !c.shouldAwaitVotes(t) && !c.shouldAwaitReports(t):
 		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, c.getPrepareProgress(p)
@@ -132,7 +133,7 @@ func (c *Coordinator) yieldToHolder(holder wire.Home) {
 // getPrepareProgress returns progressAt after W members have answered. They may never have
 // been reachable at one time, so it dates from the first Prepare, but leaves time to write.
 func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
-	return max(c.progressAt, c.term.findProgress(c.env.Transport, c.now), p.startedAt, c.now+minWriteTime-stallTimeout)
+	return max(c.progressAt, c.findProgress(c.term), p.startedAt, c.now+minWriteTime-stallTimeout)
 }
 
 // refuseWithoutQuorum ends the submissions for which waiting for stallTimeout is pointless.
@@ -148,7 +149,7 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	// Requests to members that seem healthy may be lost. A write needs a further round after Prepare,
 	// so the second half of its timeout is of more use at another coordinator.
 	if t.prepare.quorumAt == never && c.waitUntil(t.prepare.startedAt+refusalDelay) {
-		progressAt := t.findProgress(c.env.Transport, c.now)
+		progressAt := c.findProgress(t)
 		c.failQueued(func(s *Submission) error {
 			if s.isMovable(c.now) && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
 				return t.describeStall()
@@ -215,6 +216,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 		c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
 			c.beginEvent()
 			defer c.endEvent()
+			c.unanswered.recordReply(slot)
 			if err == nil {
 				t.evidence.reports.addReport(baseReport{slot: slot, runID: reply.RunID, log: new(reply.Log), sentAt: sentAt, receivedAt: c.now})
 				t.clock.addSample(slot, reply.WallTime, sentAt, c.now)

@@ -65,12 +65,36 @@ func findTransferProgress(
 	})
 }
 
-// findProgress returns the last progress of the step that the term waits for.
-func (t *term) findProgress(transport wire.Transport, now time.Duration) time.Duration {
-	workEnd := min(t.findWorkEnd(), now)
+// unansweredCalls has the start of the first call to each member since its last reply, in any term.
+// Later calls show no progress of that member: one whose disk hangs keeps answering reads.
+type unansweredCalls struct {
+	slots  cluster.SlotSet
+	sentAt [cluster.MemberCount]time.Duration
+}
+
+func (u *unansweredCalls) recordSend(slot cluster.Slot, now time.Duration) {
+	if !u.slots.Has(slot) {
+		u.slots.Add(slot)
+		u.sentAt[slot] = now
+	}
+}
+
+// recordReply also takes a failed call.
+func (u *unansweredCalls) recordReply(slot cluster.Slot) { u.slots.Remove(slot) }
+
+func (u *unansweredCalls) limitSendTime(slot cluster.Slot, sentAt time.Duration) time.Duration {
+	if u.slots.Has(slot) {
+		return min(sentAt, u.sentAt[slot])
+	}
+	return sentAt
+}
+
+// findProgress returns the last progress of the step that t waits for.
+func (c *Coordinator) findProgress(t *term) time.Duration {
+	transport, workEnd := c.env.Transport, min(t.findWorkEnd(), c.now)
 	return findQuorumProgress(cluster.WriteQuorum, t.getAnswered(), func(slot cluster.Slot) time.Duration {
 		m, node := &t.members[slot], t.group.Members[slot].Node
-		progressAt := max(m.caughtUpAt, transport.GetProgressTime(node, t.lastSentAt))
+		progressAt := max(m.caughtUpAt, transport.GetProgressTime(node, c.unanswered.limitSendTime(slot, t.lastSentAt)))
 		if workEnd > progressAt && m.callCount > 0 && transport.GetHealth(node) < wire.HealthSilent {
 			return workEnd
 		}
@@ -102,8 +126,10 @@ func (t *term) getAnswered() cluster.SlotSet {
 
 // recordSend follows a call to slot. The repetition of a failed call is no progress, or it could extend the timeout forever.
 func (c *Coordinator) recordSend(t *term, slot cluster.Slot) {
+	now := c.env.Clock.GetElapsed()
+	c.unanswered.recordSend(slot, now)
 	if t.errors[slot] == nil {
-		t.lastSentAt = c.env.Clock.GetElapsed()
+		t.lastSentAt = now
 	}
 }
 

@@ -97,6 +97,7 @@ func isPermanentlyRejected(status wire.Status, err error) bool {
 
 // handleAcceptReply handles a reply to Accept or Certify, and reports whether the member stored the request.
 func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified uint64, reply *wire.AcceptReply, err error) bool {
+	c.unanswered.recordReply(slot)
 	if c.term != t {
 		return false
 	}
