@@ -116,3 +116,21 @@ func testAppendOutlastsItsBase(t *testing.T, f *clienttest.Fixture) {
 	require.NoError(t, slow.Wait())
 	f.RequireFile("log", append(base, "fastslow"...))
 }
+
+// testDeadTicketsBehindAWaiterAreEvicted holds the queue with a ticket whose turn lasts a minute, until the append is between dead ones.
+func testDeadTicketsBehindAWaiterAreEvicted(t *testing.T, f *clienttest.Fixture) {
+	queueID, tickets := f.PutFile("log", nil).FileID+engine.MaxFileID+1, make([]history.Lock, 5)
+	for index := range tickets {
+		tickets[index] = history.Lock{FileID: queueID, Lease: uint64(index + 1), Sequence: 1, Ranges: []history.LockRange{{}}, Path: "log"}
+	}
+	tickets[0].Sequence = 6
+	f.SetLocks(tickets[:3]...)
+	var waiter errgroup.Group
+	waiter.Go(func() error { return appendText(t.Context(), f, "x") })
+	require.Eventually(t, func() bool { return len(f.ReadLocks()) == 4 }, clustertest.ConvergenceTimeout, lockPollInterval)
+	f.SetLocks(tickets[3:]...)
+	tickets[0].Ranges = nil
+	f.SetLocks(tickets[0])
+	require.NoError(t, waiter.Wait())
+	require.Empty(t, f.ReadLocks())
+}

@@ -130,13 +130,22 @@ func (t *AppendTicket) waitForTurn(ctx context.Context) error {
 		maxInterval := min(time.Duration(index)*intervalPerTicket, maxQueueInterval)
 		// The nearest waiter that is alive acts first, so all tickets before it are dead.
 		if time.Since(firstSince) > turnTimeout<<min(tickets[0].Sequence-1, maxTurnTimeoutShift)+maxInterval {
-			if err := t.evictTickets(ctx, tickets[:index]); err != nil {
+			if err := t.evictTickets(ctx, selectEvicted(tickets, index)); err != nil {
 				return err
 			}
 		} else if !wait.Sleep(ctx, min(expectedWait/2, maxInterval)) {
 			return ctx.Err()
 		}
 	}
+}
+
+// selectEvicted returns the tickets before index, and if those are several, also the later ones. The appends of one process die together,
+// and each further series of their tickets would delay the waiters behind it by another turn.
+func selectEvicted(tickets []history.Lock, index int) []history.Lock {
+	if index == 1 {
+		return tickets[:1]
+	}
+	return slices.Delete(tickets, index, index+1)
 }
 
 // evictTickets harms no owner that is alive: it takes another ticket, with a longer turn.
