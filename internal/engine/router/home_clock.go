@@ -17,6 +17,8 @@ const (
 	clockRateDivisor = 1000
 	// maxClockError limits by how much a bound may exceed the home's clock, because that much time in transit goes unnoticed.
 	maxClockError = 250 * time.Millisecond
+	// maxUndatedBytes bounds the payloads that an origin sends only to get that refusal. A larger write waits for a probe's reading.
+	maxUndatedBytes = 8 << 10
 )
 
 // errClockUnknown has the class after which an origin of any release repeats the write at once, with the values of the reply.

@@ -37,8 +37,8 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 		// This dials the connection for probes before a silence depends on it.
 		r.probeHome(home)
 	}
-	class := wire.ClassForeground
-	if wire.CountBytes(w.Submission.Payloads) > erasure.InlineLimit {
+	class, payloadBytes := wire.ClassForeground, wire.CountBytes(w.Submission.Payloads)
+	if payloadBytes > erasure.InlineLimit {
 		class = wire.ClassBulk
 	}
 	s := &w.Submission
@@ -54,7 +54,7 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 	w.refusingHome = wire.Home{}
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
-	if request.SentBefore.ClockID == 0 && r.mayHomeTakeUndatedWrite() {
+	if request.SentBefore.ClockID == 0 && (payloadBytes > maxUndatedBytes || r.mayHomeTakeUndatedWrite()) {
 		// The reply to the probe stands for the refusal.
 		a.reply.Err = errClockUnknown
 		r.callHome(home, class, new(wire.Probe), &a.reply.HomeState, a.receiveReply)

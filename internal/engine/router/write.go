@@ -232,6 +232,9 @@ func (w *routedWrite) extendDeadline(home wire.Home, ended wire.Attempt, duratio
 	case duration > RefusalTimeout && (isContended || isUnconfirmed):
 		// Only progress, or a pause of this process, lets an attempt last this long, and a quorum has just answered.
 		w.Deadline += duration
+	case errors.Is(ended.Err, wire.ErrVersionBehind) && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts:
+		// A home refuses before it asks any member, so the time was spent on the way to it.
+		w.Deadline += duration
 	case hasReachedQuorum && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts:
 		// The quorum may have been lost at any time since the start of the attempt, or since this process's own contact with it.
 		w.Deadline = coordinator.ExtendDeadline(w.router.env, w.Allocation.Group, max(w.Deadline, w.attemptStartedAt+RefusalTimeout))

@@ -173,19 +173,27 @@ func (s *Stripe) recordReply(r *stripeRound, slot cluster.Slot, err error) {
 // slow link it may wait beyond expiresAt, while its fragments or earlier ones are transferred.
 func (s *Stripe) checkProgress(r *stripeRound) error {
 	now, progressing := s.stager.env.Clock.GetElapsed(), r.acknowledged
-	for slot := range (cluster.AllSlots &^ r.failures.FindFailed(nil)).All() {
+	var lastTransferAt time.Duration
+	for slot := range (cluster.AllSlots &^ (r.acknowledged | r.failures.FindFailed(nil))).All() {
 		node := r.group.Members[slot].Node
 		acknowledgedAt := time.Duration(s.stager.getNodeLoad(node).acknowledgedAt.Load())
-		if now-max(acknowledgedAt, s.stager.env.Transport.GetProgressTime(node, r.lastSentAt)) < deadline.Timeout {
+		transferredAt := s.stager.env.Transport.GetProgressTime(node, r.lastSentAt)
+		if lastTransferAt = max(lastTransferAt, transferredAt); now-max(acknowledgedAt, transferredAt) < deadline.Timeout {
 			progressing.Add(slot)
 		}
 	}
+	// TCP shares a saturated link unevenly, so one transfer stands for all. That ends, because only the calls up to lastSentAt count.
+	isLinkBusy := lastTransferAt > s.startedAt && now-lastTransferAt < deadline.Timeout
 	if now+minStallTimeout >= s.expiresAt {
 		// Earlier waits of the call do not count against a group whose write quorum is reachable.
 		s.expiresAt = min(coordinator.ExtendDeadline(s.stager.env, r.group.ID, s.expiresAt), s.startedAt+deadline.Timeout)
 	}
 	isRefused := now-s.startedAt >= refusalDelay && r.isQuorumBlockedBy(wire.ErrNotSent)
-	isStalled := now >= s.expiresAt && progressing.Count() < cluster.WriteQuorum
+	if isRefused && isLinkBusy {
+		// A connection that the link has starved is closed like that of a dead node, but its node answers pings.
+		isRefused = now-coordinator.FindQuorumContact(s.stager.env, r.group.ID) >= deadline.Timeout
+	}
+	isStalled := now >= s.expiresAt && progressing.Count() < cluster.WriteQuorum && !isLinkBusy
 	switch {
 	case r.isQuorumBlockedBy(wire.ErrPermission):
 		return wire.ErrPermission
