@@ -401,3 +401,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [`get` replaces a file whose writer the kernel does not show](open-invisible-writer.md)
 - [A write that took the controllers over 2 s never ended](slow-controller-write-restarted.md)
 - [A repeated `put -r --atomic` restored a deleted file beside a later save](atomic-repetition-restored-deleted-file.md)
+- [With four hung disks, a refusal took 8 s or more](refusal-beside-hung-disks.md)
+- [Killed appenders delayed the others by up to 16 s](dead-appenders-delay-others.md)
+- [`put -r` over a slow link failed beside another writer](forwarded-writes-expire-on-slow-link.md)
+- Open: [Requests fail on a link of 1 Mbit/s](open-requests-fail-on-very-slow-link.md)
+- Open: [An append starves behind a mount's range saves](open-append-starves-behind-range-saves.md)

@@ -10,4 +10,4 @@ Found by the recorded check, by a model.
 
 **Test.** `testEditOvertakesNoAppend`.
 
-**Cost.** An edit's operation has two more changes, and can wait 2 s for a dead appender's ticket. An append behind a mount's continuous range saves is still refused.
+**Cost.** An edit's operation has two more changes, and can wait 2 s for a dead appender's ticket. An append behind a mount's continuous range saves is [still refused](open-append-starves-behind-range-saves.md).

@@ -65,3 +65,6 @@ That was not built either: the final pass would then trust the memory of two pro
 
 `TestKnownBugUrgentCatchUpIsNotThrottled`. A member cannot tell whether a quorum needs it. If one does, each pause of its catch-up delays the write, although 7 members are reachable.
 If none does yet, a slower catch-up lengthens the time in which a further failure stops writes. The work that was not merged paced it, but its members could vote before they had caught up, which is a protocol feature. The bug only delays other allocations.
+
+One attempt throttled the catch-up that an `Accept` starts, and `TestLaggingMembersCompleteQuorum` failed. In virtual time and under load, a catch-up of 300 batches takes 83 ms with the default throttle, and 0.2 ms without it.
+Extrapolated, a write that needs a member with 15,000 missed batches would wait for 4 s. That trades a promise for the latency of others, so the attempt was dropped.

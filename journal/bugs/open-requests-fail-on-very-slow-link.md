@@ -10,7 +10,7 @@ The test is `TestStripeWaitsWhileAnyFragmentAdvances`. The cost: with four membe
 | `put` of 3 MB, with a queue of 300 ms | 1 Mbit/s | 2 Mbit/s |
 |---|---|---|
 | Before, as reported | Every run failed | 5 of 6 failed |
-| Any transfer counts, but only while seven members answer pings | 2 of 3 failed, one after 5 s | 2 of 2 passed |
+| Any transfer counts, but only while seven members answer pings | 1 of 3 failed, after 5 s | 3 of 3 passed |
 | Any transfer counts | 1 of 4 failed, after 24 s | 2 of 2 passed |
 
 **Open.** In that last failure, starved connections had been closed. A repeated fragment shows no progress, or a failing node could prolong the wait forever.

@@ -2,6 +2,7 @@
 
 Status: open for such a proxy. The argument below, that no server can prevent it, awaits a second reader. Found by a model.
 Its expected-failure test is `test/knownbugs/testdata/s3_ffmpeg_last_frame_is_lost_behind_nginx.py`.
+It at first sampled the race, and missed it in three runs of CI. It now delays the end of the first of two frames by 2 s. With `proxy_request_buffering off`, the same delay keeps the last frame.
 
 **How it showed.** `ffmpeg -update 1` wrote 30 bitmaps of 690 KB to one key through nginx, with the settings that docs/s3.md then gave. In 7 of 40 runs the object was an earlier frame, and ffmpeg exited with 0.
 

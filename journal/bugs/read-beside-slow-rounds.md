@@ -24,4 +24,15 @@ The times are virtual, and of a draft whose delay differed by up to 0.2 s.
 **Cost.** After a writer's death, a read waits up to two rounds longer. One that cannot be decided beside seven slow members fails after up to 14 s.
 
 **Open.** Members presume a coordinator dead after a fixed 2 s, and a recovery after 4 s, and take turns 0.3 s apart. With rounds of a second or more, their recoveries of a dead writer's batch preempt each other
-(`TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds`), and with rounds of 3 s and three members down they end a live writer's save. No fix was tried: a member has no measure of another process's rounds.
+(`TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds`), and with rounds of 3 s and three members down they end a live writer's save.
+
+**Attempt.** A member took the age of its last contact with seven members, at most 3 s, as the time of a round. It waited three such rounds longer, and one more for each member before it.
+
+| Round, with three members down | The read now | With the attempt | Without any recovery by members |
+|---|---|---|---|
+| 1 s | Fails after 10 s | 9 s | 9 s |
+| 1.5 s | Fails after 13 s | 13 s | 13 s |
+| 2 s | Fails after 14 s | The same | The same |
+
+So at 2 s the read's own limit of 14 s ends it, and the test now uses 1.5 s. The attempt was dropped, because that age also grows while the quorum is lost, or the member is idle.
+It then postpones a rollback by up to 39 s, although one is promised within 10 s of the quorum's return, and `TestTailDigestIsConstantWhileRollbacksFail` failed. A member would need a measured round trip, which the transport does not report above its hedge delay.

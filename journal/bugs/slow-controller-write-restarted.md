@@ -17,6 +17,9 @@ All requests end with the call. One without a connection is still canceled, so "
 | 4 | 0 of 8 | 4 of 4 |
 | 6 | 0 of 6 | 6 of 6 |
 
+The second test failed with the same message when signals left it a tenth of a core that other work also used. It still fails there, and in 2 of 3 runs with a quarter, at a load average of 200.
+The usual answer then is that too few nodes have recorded the change: its ten instrumented nodes share that process, and miss the 1.5 s of a round. That limit stays, because it bounds the refusal when nodes are paused.
+
 **Test.** `TestSlowWriteIsAwaitedAndNotRepeated`. Both tests above are unchanged.
 
 **Cost.** One goroutine for each request. No timeout has changed, so a write that needs over 6 s still has an unknown outcome.

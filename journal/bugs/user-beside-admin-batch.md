@@ -22,3 +22,4 @@ The same reads now take at most 1.6 s, and none fails. Only timing and routes ch
 
 **Open.** The third case remains if the client reaches no gateway, and no member reaches the isolated one (`TestKnownBugUserCannotRelayAdminBatch`).
 That member then hears only the user. Batches are not signed, so it cannot tell a committed prune from a forged one, which would let a user destroy history.
+Nor can the write go without it: it is one of the only seven, and needs the parent of a batch to evaluate that. A fix needs signed batches or certificates, which is a new format and a key for each node. Until then the write is refused.

@@ -75,10 +75,10 @@ func TestSlowRoundsDoNotDelayTheRefusalOfAReadWithoutAWriteQuorum(t *testing.T) 
 
 // See journal/bugs/read-beside-slow-rounds.md.
 func TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds(t *testing.T) {
-	c, writer := startSlowCluster(t, 2*time.Second, 1, 2, 3)
+	c, writer := startSlowCluster(t, 1500*time.Millisecond, 1, 2, 3)
 	startWrites(t, c, writer)
 	writer.Kill()
 	_, err := readFile(t, c, writer.Allocation)
 	require.ErrorIs(t, err, wire.ErrUnavailable, "the bug no longer shows")
-	t.Skip("known bug: with rounds of 2 s, the members' recoveries of a dead writer's batch preempt each other, and a read of it fails")
+	t.Skip("known bug: with rounds of 1.5 s, the members' recoveries of a dead writer's batch preempt each other, and a read of it fails")
 }
