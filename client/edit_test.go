@@ -23,7 +23,8 @@ func TestEditsAppendsAndLocks(t *testing.T) {
 		"replaced-lock": testWaiterLocksCurrentFile, "copy-lock": testCopyChecksSourceLock, "failed-grant": testFailedGrantIsUndone,
 		"edit-start": testEditConflictsSinceStartTime, "edit-attributes": testEditKeepsConcurrentAttributes,
 		"append-cost": testAppendsTakeFewVersions, "slow-append": testSlowAppendGetsItsTurn, "dead-appender": testDeadTicketsAreEvicted,
-		"pruned-base": testAppendOutlastsItsBase, "edit-turn": testEditOvertakesNoAppend, "dead-neighbors": testDeadTicketsBehindAWaiterAreEvicted,
+		"pruned-base": testAppendOutlastsItsBase, "edit-turn": testEditOvertakesNoAppend,
+		"dead-neighbors": testDeadTicketsBehindAWaiterAreEvicted,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}
