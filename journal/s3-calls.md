@@ -27,7 +27,7 @@ in three runs on a loaded machine. A small PUT saves the three `poll` calls of t
 Conditions and `last-writer-wins` turn the conflict check off, so the age alone would have lost what the first fix protected. A write that is older than 50 ms, and whose client has closed, is therefore checked in any case.
 Calls on buckets have no such check, and keep the refusal.
 
-The kernel merges unread packets. A body that trickles in during a pause therefore counts from its last packet before the pause ends, which equals a delay in the network.
+The kernel merges unread packets. A body that trickles in during a pause therefore counts from its last packet before the pause ends, which equals a delay in the network. ffmpeg [counts from its connection](bugs/frame-at-paused-gateway.md).
 
 ## Repetitions
 

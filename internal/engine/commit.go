@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -104,7 +103,8 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 	result, err := c.submitInSequence(ctx, m, caller)
 	for err == nil && result.IsRepetition && caller.ReplaceReusedID != nil {
 		var isReused bool
-		if caller.RequestID, isReused = caller.ReplaceReusedID(path, caller.RequestID, time.Unix(0, result.Time)); !isReused {
+		recorded := c.describeRecordedResult(ctx, m, &result)
+		if caller.RequestID, isReused = caller.ReplaceReusedID(path, caller.RequestID, recorded); !isReused {
 			break
 		}
 		caller.setRequest(&m.Operation)

@@ -20,7 +20,7 @@ type Caller struct {
 	Attempt   uint32
 	// ReplaceReusedID is set if another call may have had RequestID. It reports whether the result that was recorded for id
 	// is such a call's. The write of path is then submitted again with nextID, which may be zero.
-	ReplaceReusedID func(path string, id cluster.UniqueID, recordedAt time.Time) (nextID cluster.UniqueID, isReused bool)
+	ReplaceReusedID func(path string, id cluster.UniqueID, recorded RecordedResult) (nextID cluster.UniqueID, isReused bool)
 	// RecordVersion, unless nil, gets the file's version once this attempt has written path.
 	RecordVersion func(path string, version uint64)
 	// HasLeft means that the client no longer waits, and so may have saved again. See history.Operation.IsUnattended.
@@ -28,6 +28,30 @@ type Caller struct {
 	// FindPredecessor is set if the write follows writes of the same client that may overlap it. After a conflict, it returns
 	// the version of such a write above base, or else 0. Its error ends the write.
 	FindPredecessor func(id cluster.AllocationID, base uint64) (version uint64, err error)
+}
+
+// RecordedResult describes the operation whose result a write has found for its request ID.
+type RecordedResult struct {
+	Time time.Time
+	// ReadAttempt returns the Caller.Attempt of that operation, or 0 if its batch is pruned.
+	ReadAttempt func() (uint32, error)
+}
+
+func (c Call) describeRecordedResult(ctx context.Context, m *Mutation, result *history.Result) RecordedResult {
+	query := history.Query{Kind: history.QueryLog, AtVersion: true, Version: result.Version, Limit: 1}
+	return RecordedResult{Time: time.Unix(0, result.Time), ReadAttempt: func() (attempt uint32, err error) {
+		read, err := c.ReadAllocation(ctx, m.allocation, coordinator.ReadOptions{Query: query})
+		if err != nil || len(read.Answer.Log) == 0 || read.Answer.Log[0].Batch.Version != query.Version {
+			return 0, err
+		}
+		entry := &read.Answer.Log[0]
+		for index := range min(len(entry.Batch.Operations), len(entry.Results)) {
+			if request := entry.Batch.Operations[index].Request; request.ID == m.Operation.Request.ID && !entry.Results[index].Duplicate {
+				attempt = request.Attempt
+			}
+		}
+		return attempt, nil
+	}}
 }
 
 type commitCheckKey struct{}

@@ -108,7 +108,8 @@ func (h *handler) serveFromCallStart(r *request, route *route) error {
 	if route.permission != writeBucket {
 		return route.serve(h, r)
 	}
-	// ffmpeg would neither see a refusal nor repeat the write, so it counts from its last packet. An upload has its own start.
+	// ffmpeg would neither see a refusal nor repeat the write, so it counts from its connection or its last packet.
+	// An upload has its own start.
 	if period := r.UncertainPeriod; period.Start.Before(period.End) && !r.isFromFFmpeg() && !r.hasParameter("uploadId") {
 		begun, err := r.getHandle().BeginCall().BeginUncertainWrite(r.ctx, r.key, period.Start, period.End)
 		if err != nil {

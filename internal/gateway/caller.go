@@ -76,7 +76,7 @@ func (r *request) describeCaller() (engine.Caller, error) {
 	}
 	hasLeft := time.Since(r.startTime) > minAbandonedAge && r.HasPeerClosed()
 	return engine.Caller{
-		RequestID: r.requestID, Attempt: r.attempt, HasLeft: hasLeft,
+		RequestID: r.requestID, Attempt: r.encodeAttempt(), HasLeft: hasLeft,
 		ReplaceReusedID: r.replaceReusedID, RecordVersion: r.recordVersion, FindPredecessor: r.findPredecessor,
 	}, r.checkCaller()
 }

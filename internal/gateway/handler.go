@@ -68,6 +68,10 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 	defer h.metrics.recordDuration(r)
 	if r.isWrite() {
 		r.attempt = parseAttempt(r.Header.Get(attemptHeader))
+		// ffmpeg sends as soon as it has connected. The last packet of a large frame can follow the next frames.
+		if connectTime := r.UncertainPeriod.ConnectTime; !connectTime.IsZero() && r.isFromFFmpeg() {
+			r.startTime = connectTime
+		}
 	}
 	err := h.serveRequest(r)
 	if !r.requestID.IsZero() {

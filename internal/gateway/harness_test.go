@@ -66,7 +66,8 @@ func TestS3(t *testing.T) {
 		{"balanced-frames", testFFmpegFramesAreOrderedAcrossGateways}, {"balanced-conflict", testFFmpegFrameOfAnotherGatewayHidesNoConflict},
 		{"copied-attempt", testProxysCopyOfCppDeletesNoLaterSave}, {"recreated-bucket", testRepetitionInARecreatedBucketReplacesNoSave},
 		{"closing-proxy", testReusedInvocationIDOnClosingConnections}, {"prompt-copy", testPromptCopyOfCppReplacesNoSaveOfAnotherClient},
-		{"lost-attempt", testRepetitionOfALostAttemptReplacesNoSave},
+		{"lost-attempt", testRepetitionOfALostAttemptReplacesNoSave}, {"late-copy", testLateCopyOfCppDeletesNoLaterSave},
+		{"paused-frame", testFrameAtAPausedGatewayBeginsWithItsConnection},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

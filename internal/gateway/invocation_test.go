@@ -138,6 +138,24 @@ func testProxysCopyOfCppDeletesNoLaterSave(f *fixture) {
 	f.requireAbsent("killed")
 }
 
+// No gateway remembers an answer to the first attempt, whose copy comes last.
+func testLateCopyOfCppDeletesNoLaterSave(f *fixture) {
+	signedAt := time.Now().Add(3 * time.Second)
+	requests := map[string]**http.Request{"fast-clock": new(*http.Request), "repeated": new(*http.Request)}
+	useFastClock := func(options *s3.Options) { options.HTTPSignerV4 = fixedTimeSigner{signedAt} }
+	require.NoError(f, f.asRecordedCpp(requests["fast-clock"]).withOptions(useFastClock).deleteKey("fast-clock"))
+	require.NoError(f, f.asRecordedCpp(requests["repeated"]).deleteKey("repeated"))
+	require.NoError(f, f.asForkedCpp(2).deleteKey("repeated"))
+	f.cluster.Kill("gateway-0")
+	f.cluster.Start("gateway-0")
+	time.Sleep(time.Until(signedAt))
+	for key, request := range requests {
+		f.withSecondGateway().mustPut(key, makeData(2))
+		require.Equal(f, http.StatusInternalServerError, f.sendCopy(*request), key)
+		f.withSecondGateway().requireContent(key, makeData(2))
+	}
+}
+
 // A proxy has sent one attempt to two gateways, of which the first handles it last.
 func testRefusalHoldsForAProxysCopy(f *fixture) {
 	allocation, sender := f.cluster.NewClient().Allocation(*f.bucket), f.asAttempt(1)

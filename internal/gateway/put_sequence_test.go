@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"net"
 	"net/http"
 	"time"
@@ -129,6 +130,36 @@ func testFFmpegFrameOfAnotherGatewayHidesNoConflict(f *fixture) {
 		time.Sleep(overlapMargin)
 		f.mustPut("frame", makeData(3))
 		require.Equal(f, expectedStatus, finishLast())
+	}
+}
+
+// The last packet of the frame at the paused gateway follows the other frame, as that of a large one does.
+func testFrameAtAPausedGatewayBeginsWithItsConnection(f *fixture) {
+	for _, isPausedFrameLast := range []bool{false, true} {
+		request, expectedStatus, expectedContent := f.newFFmpegRequest("frame", makeData(1)), http.StatusConflict, makeData(2)
+		request.Close = true
+		var text bytes.Buffer
+		require.NoError(f, request.Write(&text))
+		sendOtherFrame := func() {
+			time.Sleep(overlapMargin)
+			require.Equal(f, http.StatusOK, f.withSecondGateway().sendAsFFmpeg(makeData(2))())
+			time.Sleep(overlapMargin)
+		}
+		f.pauseProcesses("gateway-0")
+		if isPausedFrameLast {
+			sendOtherFrame()
+			expectedStatus, expectedContent = http.StatusOK, makeData(1)
+		}
+		socket := f.dialHost(request)
+		_, headErr := socket.Write(text.Next(text.Len() - 1))
+		if time.Sleep(overlapMargin); !isPausedFrameLast {
+			sendOtherFrame()
+		}
+		_, tailErr := text.WriteTo(socket)
+		f.cluster.Resume("gateway-0")
+		require.NoError(f, errors.Join(headErr, tailErr))
+		require.Equal(f, expectedStatus, f.readStatus(socket, request))
+		f.requireContent("frame", expectedContent)
 	}
 }
 

@@ -55,7 +55,7 @@ type request struct {
 	answers *answeredCalls
 	// replaceReusedID, recordVersion and findPredecessor are those of engine.Caller.
 	recordVersion   func(key string, version uint64)
-	replaceReusedID func(key string, id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool)
+	replaceReusedID func(key string, id cluster.UniqueID, recorded engine.RecordedResult) (cluster.UniqueID, bool)
 	findPredecessor func(id cluster.AllocationID, base uint64) (uint64, error)
 	// isStartUncertain is set if the write's base version allows for UncertainPeriod.
 	isStartUncertain bool

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -28,6 +29,9 @@ const (
 	maxSendingDelay = 2 * time.Second
 	// minAnswerCount times are always retained, three for each request.
 	minAnswerCount = 192 << 10
+	// signatureBits of an encoded attempt have the time of its signature, in seconds. They repeat after 12 days.
+	signatureBits = 20
+	signatureMask = 1<<signatureBits - 1
 )
 
 var errAmbiguousResult = fmt.Errorf("%w: a write with this %s was applied, but may be that of another process, "+
@@ -87,7 +91,10 @@ func (r *request) recordAnswer(err error) {
 	if r.answers = nil; c == nil || (err != nil && isRetryable(err)) || r.HasPeerClosed() {
 		return
 	}
-	c.recordTime(r.getAnswerIDs())
+	// The answer to a repetition shows no other call to a proxy's copy of the first attempt.
+	if r.attempt == 1 {
+		c.recordTime(r.getAnswerIDs())
+	}
 }
 
 func (c *answeredCalls) recordTime(ids ...cluster.UniqueID) {
@@ -117,14 +124,13 @@ func (c *answeredCalls) findLastAnswer(r *request, id cluster.UniqueID) time.Tim
 }
 
 // newIDReplacer returns engine.Caller.ReplaceReusedID for a first attempt.
-func (c *answeredCalls) newIDReplacer(r *request) func(string, cluster.UniqueID, time.Time) (cluster.UniqueID, bool) {
+func (c *answeredCalls) newIDReplacer(r *request) func(string, cluster.UniqueID, engine.RecordedResult) (cluster.UniqueID, bool) {
 	// The IDs depend on the body, which is complete only at the commit.
 	findAnyAnswer := sync.OnceValue(func() time.Time { id, _ := r.getAnswerIDs(); return c.findLastAnswer(r, id) })
 	findIdenticalAnswer := sync.OnceValue(func() time.Time { _, id := r.getAnswerIDs(); return c.findLastAnswer(r, id) })
-	signedTime, _ := time.Parse(sigv4.TimestampLayout, r.timestamp) // The authentication has parsed it.
-	return func(key string, id cluster.UniqueID, recordedAt time.Time) (cluster.UniqueID, bool) {
+	return func(key string, id cluster.UniqueID, recorded engine.RecordedResult) (cluster.UniqueID, bool) {
 		switch answeredAt := findIdenticalAnswer(); {
-		case recordedAt.After(signedTime.Add(maxSendingDelay)):
+		case recorded.Time.After(r.getSignedTime().Add(maxSendingDelay)):
 			// A repetition may have overtaken this attempt.
 			return id, false
 		case !answeredAt.IsZero():
@@ -135,7 +141,7 @@ func (c *answeredCalls) newIDReplacer(r *request) func(string, cluster.UniqueID,
 		default:
 			// A proxy's copy of this attempt gets the same new ID.
 			_, identicalID := r.getAnswerIDs()
-			return identicalID, r.isSignedAfter(signedTime, recordedAt) || r.startTime.Sub(findAnyAnswer()) < 2*maxClockSkew
+			return identicalID, r.startTime.Sub(findAnyAnswer()) < 2*maxClockSkew || r.isSignedAfter(recorded)
 		}
 	}
 }
@@ -150,13 +156,37 @@ func (c *answeredCalls) isLastWriter(r *request, key string) bool {
 	return r.startTime.Sub(c.findLastAnswer(r, r.getKeyStateID(key, current.Version))) < maxSendingDelay
 }
 
-// isSignedAfter reports whether r was signed after instant. It allows for any clock that may sign if signedTime shows that one is ahead.
-func (r *request) isSignedAfter(signedTime, instant time.Time) bool {
-	margin := time.Second
-	if signedTime.Sub(r.startTime) >= margin {
-		margin = maxClockSkew
+func (r *request) getSignedTime() time.Time {
+	signedTime, _ := time.Parse(sigv4.TimestampLayout, r.timestamp) // The authentication has parsed it.
+	return signedTime
+}
+
+// encodeAttempt returns engine.Caller.Attempt. For a request with mayReuseID, the members then keep the time of its signature with
+// its result. The attempts of a call keep their order, unless a gateway of an earlier release sends some of them.
+func (r *request) encodeAttempt() uint32 {
+	if !r.mayReuseID() || r.control.GetMap().ClusterVersion < 4 {
+		return r.attempt
 	}
-	return signedTime.Sub(instant) > margin
+	return min(r.attempt, math.MaxUint32>>signatureBits)<<signatureBits | uint32(r.getSignedTime().Unix())&signatureMask
+}
+
+// isSignedAfter reports whether r was signed after the request with the recorded result had ended. A client's clock that is ahead
+// can feign that, so the recorded signature must be earlier too, or else the clock must seem right.
+func (r *request) isSignedAfter(recorded engine.RecordedResult) bool {
+	signedTime := r.getSignedTime()
+	delay := signedTime.Sub(recorded.Time)
+	if delay <= time.Second || delay > maxClockSkew+time.Second {
+		return delay > time.Second
+	}
+	switch attempt, err := recorded.ReadAttempt(); {
+	case err != nil:
+		return false
+	case attempt > signatureMask:
+		secondCount := (uint32(signedTime.Unix()) - attempt) & signatureMask
+		return secondCount > 0 && secondCount < signatureMask/2
+	default:
+		return signedTime.Sub(r.startTime) < time.Second
+	}
 }
 
 // verifyRecordedResult returns the *engine.AlreadyAppliedError of the current file if key is as r asks, and otherwise an unknown outcome.

@@ -366,6 +366,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A request of the SDK for C++ got another call's result, or was applied twice](proxy-repeated-cpp-attempt.md)
 - [A proxy's prompt copy of a write by the SDK for C++ replaced another client's save](prompt-copy-of-cpp-attempt.md)
 - [The repetition of an attempt that a lost gateway had received replaced a save](repetition-of-lost-attempt.md)
+- [A proxy's late copy of a write by the SDK for C++ was applied again](late-copy-of-cpp-attempt.md)
+- [A paused gateway applied an earlier frame of ffmpeg last](frame-at-paused-gateway.md)
 - [A gateway that was cut off from the controllers was not asked](down-gateway-was-not-asked.md)
 - [A cached copy with a future `Last-Modified` got a wrong 304](future-last-modified.md)
 - [A repeated `put -r` restored files that were deleted after its interruption](repeated-put-restored-deleted-file.md)

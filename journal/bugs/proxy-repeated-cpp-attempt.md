@@ -25,6 +25,6 @@ The answer was at first recorded after it was sent. nginx had sometimes closed t
 
 **Cost.** After a lost response, that SDK reports an error instead of the recorded result if someone has changed the key or the copy's source since. So does a forked process whose first attempt fails,
 or whose ID was first used within the last 2 s, at a gateway that is gone.
-If the gateway is gone and the client's clock is over a second ahead, a copy that is delayed by about as much counts as a new call.
+Both kinds of evidence [had a gap](late-copy-of-cpp-attempt.md).
 
 **Left open.** A copy within 2 s of a running gateway's answer still counted as a new call. [A later fix](prompt-copy-of-cpp-attempt.md) narrows that. The 500 in place of a result is [an open bug](open-cpp-repetition-lacks-its-result.md).

@@ -43,8 +43,12 @@ func (d *pauseDetector) findLastPause() (start, end time.Time) {
 	return d.start, d.end
 }
 
-// Period is a span of time. The zero value is empty.
-type Period struct{ Start, End time.Time }
+// Period is the span of time in which a request may have begun. The zero value is empty.
+type Period struct {
+	Start, End time.Time
+	// ConnectTime, unless it is zero, is when the client opened a connection for only this request, well before End.
+	ConnectTime time.Time
+}
 
 // findHeaderArrival returns the latest time at which the request's first byte can have arrived. The kernel has only the time of
 // the last unread packet, so after several packets the first byte may also have arrived at any earlier time of a pause.
@@ -69,7 +73,11 @@ func (c *connection) findHeaderArrival() (arrivalTime time.Time, uncertain Perio
 	if arrivalTime.Before(end) {
 		end = arrivalTime
 	}
-	return arrivalTime, Period{start, end}
+	uncertain = Period{Start: start, End: end}
+	if c.request.isLast && arrival.ConnectTime.After(start.Add(-maxArrivalError)) && end.Sub(arrival.ConnectTime) > maxArrivalError {
+		uncertain.ConnectTime = arrival.ConnectTime
+	}
+	return arrivalTime, uncertain
 }
 
 func (c *connection) hasUnreadInput() bool {

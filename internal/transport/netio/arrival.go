@@ -8,6 +8,8 @@ type Arrival struct {
 	Time time.Time
 	// HasEarlierPackets means that the data may have begun with an earlier packet, at an unknown time.
 	HasEarlierPackets bool
+	// ConnectTime is when the connection was established, within a kernel tick. It is zero once this side has sent data.
+	ConnectTime time.Time
 }
 
 // TimeNextRead makes the next Read record when the kernel received its data. The measurement precedes the read,

@@ -43,7 +43,11 @@ func (t *transfer) measureArrival(descriptor uintptr) (arrival Arrival, isEmpty 
 		age := time.Duration(info.Last_data_recv) * time.Millisecond
 		age = combineAges(age, peekTimestampAge(descriptor, now), info.State != unix.BPF_TCP_ESTABLISHED)
 		if time.Since(now) < maxMeasurementDuration {
-			return Arrival{Time: now.Add(-age), HasEarlierPackets: info.Data_segs_in-t.readPacketCount > 1}, false
+			arrival = Arrival{Time: now.Add(-age), HasEarlierPackets: info.Data_segs_in-t.readPacketCount > 1}
+			if info.Data_segs_out == 0 {
+				arrival.ConnectTime = now.Add(-time.Duration(info.Last_data_sent) * time.Millisecond)
+			}
+			return arrival, false
 		}
 	}
 }
