@@ -142,8 +142,7 @@ func testProxysCopyOfCppDeletesNoLaterSave(f *fixture) {
 func testLateCopyOfCppDeletesNoLaterSave(f *fixture) {
 	signedAt := time.Now().Add(3 * time.Second)
 	requests := map[string]**http.Request{"fast-clock": new(*http.Request), "repeated": new(*http.Request)}
-	useFastClock := func(options *s3.Options) { options.HTTPSignerV4 = fixedTimeSigner{signedAt} }
-	require.NoError(f, f.asRecordedCpp(requests["fast-clock"]).withOptions(useFastClock).deleteKey("fast-clock"))
+	require.NoError(f, f.asRecordedCpp(requests["fast-clock"]).withSigningTime(signedAt).deleteKey("fast-clock"))
 	require.NoError(f, f.asRecordedCpp(requests["repeated"]).deleteKey("repeated"))
 	require.NoError(f, f.asForkedCpp(2).deleteKey("repeated"))
 	f.cluster.Kill("gateway-0")
@@ -189,10 +188,15 @@ func (f *fixture) asUnsignedCpp(machine string) *fixture {
 		r.Header.Set("X-Forwarded-For", machine)
 		requestCount++
 		r.Host, r.URL.Host = r.URL.Host, strings.TrimPrefix(endpoints[requestCount%len(endpoints)], "http://")
-	}).withOptions(func(options *s3.Options) {
-		options.HTTPSignerV4, options.RequestChecksumCalculation = fixedTimeSigner{signedAt}, aws.RequestChecksumCalculationWhenRequired
+	}).withSigningTime(signedAt).withOptions(func(options *s3.Options) {
+		options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		options.APIOptions = append(options.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 	})
+}
+
+func (f *fixture) withSigningTime(signedAt time.Time) *fixture {
+	// The schemes have the former signer.
+	return f.withOptions(func(options *s3.Options) { options.HTTPSignerV4, options.AuthSchemes = fixedTimeSigner{signedAt}, nil })
 }
 
 type fixedTimeSigner struct{ signedAt time.Time }
