@@ -24,7 +24,10 @@ The first two only delay messages, and the rules of acceptors and recoveries are
 **A late reply.** An independent test, by a model, paused one of four full members during the `Prepare` (`operator_late_full_member_lets_deletion_block_nodes`). With three known to be low, the batch went to all, six accepted it, and a recovery forced it onto the four.
 Beside a low member, one that has not reported its space in the term now counts as low for the order of delivery. It refuses nothing earlier. A case of the first test, and the mutant `late-member-has-space`, cover that.
 
-**Limits.** The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled since its last request.
+**An idle ballot.** That tester also noted that disks can fill while a gateway keeps its ballot, with the same effect. After a second without a decision, an operation on a prefix or with over 64 changes now takes a new ballot, whose replies report the space.
+That costs it one round. A further case of the first test, and the mutant `idle-term-trusts-its-space`, cover it.
+
+**Limits.** The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled within the last second.
 If some low members accept the batch and others refuse it, the outcome is unknown, and a recovery keeps it if six have it.
 
 ## Why a large deletion can still be refused

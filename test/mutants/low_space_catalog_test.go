@@ -10,6 +10,7 @@ var _ = registerMutants([]mutant{
 	{"late-member-has-space", refusedDeletionTest, []edit{
 		{"replication/coordinator/low_space.go", " | cluster.AllSlots&^t.knownSpace", ""},
 	}},
+	{"idle-term-trusts-its-space", refusedDeletionTest, []edit{{chainFile, " || t.needsSpaceReports(s)", ""}}},
 	{"unreachable-members-delay-the-refusal", refusedDeletionTest, []edit{
 		{"replication/coordinator/refusals.go", "entry.mayNotFit && refusers != 0", "false"},
 	}},

@@ -18,13 +18,16 @@ func TestNoRecoveryKeepsADeletionThatFullMembersHaveRefused(t *testing.T) {
 	for name, test := range map[string]struct {
 		full, low, down []cluster.NodeID
 		// unprepared gets no Prepare, so its space is unknown at the first batch.
-		unprepared  cluster.NodeID
+		unprepared cluster.NodeID
+		// keepsBallot uses the coordinator whose last replies precede the lack of space.
+		keepsBallot bool
 		expectedErr error
 	}{
 		"three full and three down":       {full: []cluster.NodeID{1, 2, 3}, down: []cluster.NodeID{4, 5, 6}, expectedErr: wire.ErrNoSpace},
 		"three full and one down":         {full: []cluster.NodeID{1, 2, 3}, down: []cluster.NodeID{4}, expectedErr: wire.ErrNoSpace},
 		"four full":                       {full: []cluster.NodeID{1, 2, 3, 4}, expectedErr: wire.ErrNoSpace},
 		"four full, of which one is late": {full: []cluster.NodeID{1, 2, 3, 4}, unprepared: 4, expectedErr: wire.ErrNoSpace},
+		"four full, after the last write": {full: []cluster.NodeID{1, 2, 3, 4}, keepsBallot: true, expectedErr: wire.ErrNoSpace},
 		"two low members accept": {
 			full: []cluster.NodeID{1}, low: []cluster.NodeID{2, 3}, down: []cluster.NodeID{4, 5, 6}, expectedErr: wire.ErrOutcomeUnknown,
 		},
@@ -46,7 +49,9 @@ func TestNoRecoveryKeepsADeletionThatFullMembersHaveRefused(t *testing.T) {
 				return id == test.unprepared && request.GetKind() == wire.KindPrepare
 			}
 			var err error
-			client = c.NewClient(client.Allocation)
+			if !test.keepsBallot {
+				client = c.NewClient(client.Allocation)
+			}
 			deletion := client.MakeChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "directory/"})
 			client.Coordinator.Submit(deletion, func(_ history.Result, result error) { err = result })
 			require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool { return err != nil }))

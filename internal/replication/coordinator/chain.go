@@ -198,7 +198,8 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 	var deferred []*Submission
 	for _, s := range c.queue {
 		needsSpace := t.lowSpace != 0 && !s.isRecovery && t.lacksSpaceFor(&s.Operation, health.getUnresponsive()) && !s.MayBeApplied()
-		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) || !t.resolveBase(s) ||
+		needsPrepare := s.isRecovery || needsSpace || t.needsSpaceReports(s)
+		if (needsPrepare && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) || !t.resolveBase(s) ||
 			len(writes) == history.MaxBatchOperations || (len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes) {
 			break
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
@@ -9,6 +10,12 @@ import (
 // A member cannot refuse a batch that a recovery keeps, even if storing it blocks the member's store. So while each quorum needs
 // a member that is low on space, a refusable batch must not become one that a recovery keeps before enough of those have accepted it.
 // It therefore takes no fast path, gets its certificate only after W members have accepted it, and reaches the members with space last.
+
+const (
+	// After spaceReportLifetime without a decision, an operation on a prefix or with over maxSmallChangeCount changes takes a new ballot.
+	spaceReportLifetime = time.Second
+	maxSmallChangeCount = 64
+)
 
 // isInEachQuorum reports whether each write quorum without the unresponsive members includes one of full.
 func isInEachQuorum(full, unresponsive cluster.SlotSet) bool {
@@ -25,6 +32,14 @@ func (t *term) getPossiblyFull() cluster.SlotSet {
 
 // isRefusable reports whether a member refuses s if its records do not fit.
 func (s *Submission) isRefusable() bool { return !s.Operation.MayUseWholeReserve() }
+
+// needsSpaceReports reports whether s may have large records, and the members' disks may have filled since their last replies.
+func (t *term) needsSpaceReports(s *Submission) bool {
+	if t.decidedAt == 0 || s.submittedAt-t.decidedAt <= spaceReportLifetime {
+		return false
+	}
+	return (len(s.Operation.Changes) > maxSmallChangeCount || estimateCost(&s.Operation) == prefixCost) && s.isRefusable()
+}
 
 // updateWithheld sets t.withheld to the members with space, while they and the acceptors of a refusable batch are no write quorum.
 func (c *Coordinator) updateWithheld(t *term, health groupHealth) {
