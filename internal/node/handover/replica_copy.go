@@ -90,7 +90,8 @@ func (c *replicaCopy) copyVotingState(done func(error)) {
 	c.fetchFragments(addresses, collect, func(err error) {
 		// The fragment is damaged, or the predecessor has lost its disk.
 		if err == nil && slices.ContainsFunc(blobs, isAbsent) {
-			err = fmt.Errorf("allocation %v: %w", c.Allocation, replica.ErrTentativeFragmentAbsent)
+			err = fmt.Errorf("allocation %v: the slot's member lacks a fragment of an undecided write: %w",
+				c.Allocation, replica.ErrTentativeFragmentAbsent)
 		}
 		if err == nil {
 			err = c.withReplica(func(replica *replica.Replica) error { return replica.InstallVotingState(&c.State, fragments) })

@@ -13,7 +13,7 @@ import (
 )
 
 // ErrTentativeFragmentAbsent means that a voting state cannot be installed before its batch is decided.
-var ErrTentativeFragmentAbsent = errors.New("the slot's member lacks a fragment of an undecided write")
+var ErrTentativeFragmentAbsent = errors.New("the write must be decided first")
 
 // ReadVotingState returns the state of the replica whose header is from reader.
 func ReadVotingState(reader kv.Reader, allocation cluster.AllocationID, header *Header) wire.VotingState {
@@ -69,7 +69,8 @@ func (r *Replica) InstallVotingState(state *wire.VotingState, fragments map[wire
 		}
 		lacksExtra := func(blob history.Blob) bool { return fragments[r.makeExtraAddress(blob.ID)] == nil }
 		if batch.IsWide && batch.Version > committed.Version && !payload.WithoutFragments && slices.ContainsFunc(batch.InlineBlobs, lacksExtra) {
-			return fmt.Errorf("allocation %v: %w: an extra one of version %d", r.allocation, ErrTentativeFragmentAbsent, batch.Version)
+			return fmt.Errorf("allocation %v: the slot's member lacks an extra fragment of tentative version %d: %w",
+				r.allocation, batch.Version, ErrTentativeFragmentAbsent)
 		}
 		batches[i] = batch
 	}
