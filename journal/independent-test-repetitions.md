@@ -49,6 +49,7 @@ Each repeated at least twice, and passes with `CONTROL=1`.
 2. `put -r` by an allocation's only writer at 4 Mbit/s failed or timed out in 8 of 8 runs beside 15 other transfers (ddfcc8e: 1 of 8), but in none of 7 with fewer. Load is not ruled out.
 3. A rename on a mount into a directory that another mount renames at the same time succeeds, and restores the old directory. Seen once; nothing was lost.
 4. By reading: `FetchClientWrites` takes a gateway that is silent for 1 s for one that knows nothing, as after a cut between two gateways.
+   Outcome: it now counts as [lost](bugs/repetition-of-lost-attempt.md), so a repetition spares the saves of other access keys. A first attempt of the SDK for C++ then lacks evidence, and is refused. Frames of ffmpeg can still be misordered, as they can with a pause; that was not run.
 5. By reading: `Edit.Commit` waits for its turn with the edit's shared deadline, unlike `Append`, and a paused appender's ticket can delay it by 64 s.
 6. By reading: `put -r --dry-run` does not show the conflict of a repeated creation.
 
