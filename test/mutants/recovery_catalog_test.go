@@ -107,6 +107,9 @@ var _ = registerMutants([]mutant{
 	{"outdated-key-denies-history", "internal/node/node.TestMemberDeniesNoHistoryByAKeyThatMayBeOutdated", []edit{
 		{"node/node/dispatch.go", "status == wire.StatusOK && mayWronglyDenyRead(sender, request)", "false"},
 	}},
+	{"earlier-backup-overrides-grants", "internal/controlplane/recovery.TestKeyWithoutASerialKeepsItsLaterGrants", []edit{
+		{"controlplane/recovery/keys.go", "record.Serial == 0 && stored.Serial == 0", "false"},
+	}},
 	{"read-quorum-unreported", "internal/controlplane/server.TestStateIsIncompleteWhileAReadQuorumIsUnreported", []edit{
 		{recoveryQuorumFile, "cluster.DataCount - 1", "cluster.DataCount"},
 	}},

@@ -13,6 +13,12 @@ import (
 
 const findingGrantsWithdrawn api.FindingKind = "grants_withdrawn"
 
+// IsAccessReduced reports whether updated lacks something that previous permits.
+func IsAccessReduced(previous, updated *api.Key) bool {
+	isReduced := func(grant api.Grant) bool { return !updated.Allows(grant.Allocation, grant.Access) }
+	return slices.ContainsFunc(previous.Grants, isReduced) || (previous.History && !updated.History)
+}
+
 func mergeReductionCount(t *state.Transaction, id string, recordedCount uint64) {
 	stored := t.Keys.Get(id)
 	if stored == nil || stored.IsRevoked || stored.ReductionCount >= recordedCount {

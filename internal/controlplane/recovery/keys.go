@@ -28,7 +28,6 @@ func MergeShard(t *state.Transaction, shard *state.Shard) (isMerged bool) {
 }
 
 // isLaterKey never restores access that stored, which may be nil, has lost.
-// Records of format 2 have no serial. A node has the last of those, because it got its shards after the upgrade.
 func isLaterKey(record, stored *state.KeyRecord) bool {
 	switch {
 	case stored == nil:
@@ -38,6 +37,11 @@ func isLaterKey(record, stored *state.KeyRecord) bool {
 		return record.IsRevoked && stored.Name == "" && record.Name != ""
 	case record.IsRevoked:
 		return true
+	case record.Serial == 0 && stored.Serial == 0 && record.ReductionCount == stored.ReductionCount:
+		// Format 2 has no serials, and a node's record may be from an earlier backup. Between two reductions, access only grows.
+		if IsAccessReduced(&stored.Key, &record.Key) && !IsAccessReduced(&record.Key, &stored.Key) {
+			return false
+		}
 	}
 	isNoEarlier := record.Serial >= stored.Serial && record.ReductionCount >= stored.ReductionCount
 	return isNoEarlier && state.EncodeRecord(record) != state.EncodeRecord(stored)

@@ -53,3 +53,16 @@ func TestOnlyANewKeyReplacesTheLastRevokedAdminKey(t *testing.T) {
 	change.SupplyAdminKey(replacement)
 	require.True(t, change.Keys.Get(replacement.ID).Admin)
 }
+
+func TestKeyWithoutASerialKeepsItsLaterGrants(t *testing.T) {
+	earlier := state.NewKeyRecord(security.GenerateAccessKey(), api.KeyOptions{})
+	earlier.Grants = []api.Grant{{Name: "film", Access: api.AccessRead}}
+	extended, reduced, withdrawn := earlier, earlier, earlier
+	extended.Grants = []api.Grant{{Name: "film", Access: api.AccessWrite}}
+	reduced.ReductionCount = 1
+	withdrawn.Grants, withdrawn.WithdrawnGrants, withdrawn.ReductionCount = []api.Grant{}, earlier.Grants, 1
+	for _, versions := range [][2]*state.KeyRecord{{&earlier, &extended}, {&extended, &reduced}, {&withdrawn, &reduced}} {
+		require.True(t, isLaterKey(versions[1], versions[0]))
+		require.False(t, isLaterKey(versions[0], versions[1]))
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 )
 
 func TestEachLossOfAccessIsAReduction(t *testing.T) {
@@ -18,7 +19,7 @@ func TestEachLossOfAccessIsAReduction(t *testing.T) {
 	}
 	for previous := range keys {
 		for updated := range keys {
-			require.Equal(t, updated < previous, isAccessReduced(&keys[previous], &keys[updated]), "from %d to %d", previous, updated)
+			require.Equal(t, updated < previous, recovery.IsAccessReduced(&keys[previous], &keys[updated]), "from %d to %d", previous, updated)
 		}
 	}
 }

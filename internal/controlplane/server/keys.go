@@ -124,7 +124,7 @@ func updateGrants(t *state.Transaction, request *api.GrantUpdate) (_ api.Key, er
 	if request.History != nil {
 		updated.History = *request.History
 	}
-	if isAccessReduced(&previous, &updated.Key) {
+	if recovery.IsAccessReduced(&previous, &updated.Key) {
 		updated.ReductionCount++
 	}
 	updated.WithdrawnGrants = nil
@@ -229,10 +229,4 @@ func describeKeyID(id string) string {
 		return "[malformed ID]"
 	}
 	return id
-}
-
-// isAccessReduced reports whether updated lacks something that previous permits.
-func isAccessReduced(previous, updated *api.Key) bool {
-	isReduced := func(grant api.Grant) bool { return !updated.Allows(grant.Allocation, grant.Access) }
-	return slices.ContainsFunc(previous.Grants, isReduced) || (previous.History && !updated.History)
 }
