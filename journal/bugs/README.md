@@ -33,6 +33,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Controllers lost their quorum, or did not regain it](controllers-lose-quorum.md)
 - [A node in a crash loop was never replaced](crash-loop-never-replaced.md)
 - [Recovering controllers denied an acknowledged access to the history](recovery-denies-history-access.md)
+- [A recovery undid the forced deletion of a lost allocation](recovery-undoes-forced-deletion.md)
+- [The keys of an earlier format 2 backup overrode a better one](earlier-backup-overrides-keys.md)
+- [Three leads in the controllers' API](controller-api-leads.md)
 - [A creation waited for members that were cut off](creation-waits-for-cut-off-members.md)
 - [A creation was acknowledged although no node had its name](creation-without-members.md)
 - [A controller voted and answered with a damaged database or log](damaged-controller-state.md)

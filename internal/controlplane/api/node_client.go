@@ -173,6 +173,7 @@ func (n *NodeClient) NotifyPosition(position uint64) {
 func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeReport) {
 	n.AnswerReportRequests(func(request *ReportRequest) NodeReport {
 		if request.SyncsRecords {
+			n.keeper.recordGroupDeletion(request.DeletedGroup, request.DeletedLineage)
 			n.waitForShards()
 			n.keeper.Store()
 		}

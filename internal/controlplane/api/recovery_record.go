@@ -224,6 +224,13 @@ func (k *RecordKeeper) RecordVerdict(id cluster.GroupID, verdict *GroupVerdict) 
 	k.Store()
 }
 
+// recordGroupDeletion does nothing unless the node has a record of that group and lineage.
+func (k *RecordKeeper) recordGroupDeletion(id cluster.GroupID, lineage uint64) {
+	if known := k.MakeGroupQuery(id).Lineage; known != nil && *known == lineage {
+		k.RecordVerdict(id, &GroupVerdict{IsDeleted: true, DeletedLineage: lineage})
+	}
+}
+
 // MakeGroupQuery returns the question about a group that is not in the node's map.
 func (k *RecordKeeper) MakeGroupQuery(id cluster.GroupID) *GroupQuery {
 	k.mutex.Lock()

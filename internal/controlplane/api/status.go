@@ -23,6 +23,9 @@ type ReportRequest struct {
 	IncludesTails bool `json:"includes_tails,omitempty"`
 	// SyncsRecords makes the node write its RecoveryRecord before the sync of the report.
 	SyncsRecords bool `json:"syncs_records,omitempty"`
+	// DeletedGroup, unless it is 0, adds the deletion of that group, with DeletedLineage, to the record that SyncsRecords writes.
+	DeletedGroup   cluster.GroupID `json:"deleted_group,omitempty"`
+	DeletedLineage uint64          `json:"deleted_lineage,omitempty"`
 	// CatalogEntry makes the node store and sync it, and asks for nothing else.
 	CatalogEntry *CatalogEntry `json:"catalog_entry,omitempty"`
 	// UsageGroups asks for NodeReport.Usage of these groups, and for nothing else.

@@ -110,7 +110,7 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint ap
 			api.WriteError(w, api.NewError(api.ErrInvalidArgument, "decode request: %v", err))
 			return
 		}
-		if err := c.checkCallerIsStillValid(from, endpoint.Path, endpoint.IsWrite); err != nil {
+		if err := c.checkCallerIsStillValid(from, endpoint.Path); err != nil {
 			api.WriteError(w, err)
 			return
 		}
@@ -227,8 +227,8 @@ func (c *controller) checkRevocationsAreKnown(from caller, path string) error {
 }
 
 // checkCallerIsStillValid follows the body of a request, which a client can withhold until after its revocation.
-func (c *controller) checkCallerIsStillValid(from caller, path string, isWrite bool) error {
-	if from.kind != admins && (from.kind != gateways || !isWrite) {
+func (c *controller) checkCallerIsStillValid(from caller, path string) error {
+	if from.kind&(admins|gateways) == 0 {
 		return nil
 	}
 	_, err := c.authenticatePeer(from.Peer)

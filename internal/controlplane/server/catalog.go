@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -40,6 +41,7 @@ func checkNodeIsInGroup(s *state.State, from caller, id cluster.GroupID) error {
 
 func (c *controller) deleteAllocation(ctx context.Context, from caller, id *cluster.AllocationID) (*api.Empty, error) {
 	hasTombstone := false
+	var deletedGroup *state.DeletedGroup
 	err := c.writer.Write(ctx, func(t *state.Transaction) error {
 		if err := checkNodeIsInGroup(t.Base, from, id.Group); err != nil {
 			return err
@@ -48,16 +50,18 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 			return err
 		}
 		membership.DeleteAllocation(t, *id)
-		hasTombstone = t.Tombstones.Get(*id) != nil
+		hasTombstone, deletedGroup = t.Tombstones.Get(*id) != nil, t.DeletedGroups.Get(id.Group)
 		return nil
 	})
 	// A node only completes a deletion that no client was told of.
 	if err == nil && from.kind != nodes {
 		// The members may not know yet that the final batch is committed, and a lost group has none.
-		if hasTombstone {
+		if deletedGroup != nil {
+			err = c.sendGroupDeletion(ctx, deletedGroup)
+		} else if hasTombstone {
 			c.sendCatalogEntry(ctx, api.CatalogEntry{Allocation: api.Allocation{ID: *id}, IsDeleted: true})
 		}
-		err = c.syncCatalog(ctx)
+		err = cmp.Or(err, c.syncCatalog(ctx))
 	}
 	return &api.Empty{}, err
 }
@@ -65,6 +69,9 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 func (c *controller) resolveAllocation(_ context.Context, from caller, name *string) (*api.Allocation, error) {
 	c.mirror.Mutex.RLock()
 	defer c.mirror.Mutex.RUnlock()
+	if err := checkNameIsGranted(c.mirror.State, from, *name); err != nil {
+		return nil, err
+	}
 	record, err := recovery.LookUpName(c.mirror.State, *name)
 	if err != nil {
 		return nil, err
@@ -75,11 +82,18 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 	if err := recovery.DenyGrant.CheckState(c.mirror.State); err != nil && record != nil {
 		return nil, err
 	}
-	// A user learns only that its own allocation is gone, and nothing about other names.
-	if from.kind == users && !slices.ContainsFunc(from.key.Grants, func(grant api.Grant) bool { return grant.Name == *name }) {
-		return nil, api.NewError(api.ErrPermission, "allocation %.80q does not exist, or access key %s has no grant on it", *name, from.Name)
-	}
 	return nil, api.NewError(api.ErrNotFound, "allocation %.80q", *name)
+}
+
+// checkNameIsGranted gives a user one answer for an absent allocation and for another's. It learns only that its own is gone.
+func checkNameIsGranted(s *state.State, from caller, name string) error {
+	if record := s.GetAllocation(name); from.kind != users || (record != nil && from.maySee(s, record)) {
+		return nil
+	}
+	if err := (recovery.DenyName | recovery.DenyGrant).CheckState(s); err != nil || api.HasGrantOnName(from.key, name) {
+		return err
+	}
+	return api.NewError(api.ErrPermission, "allocation %.80q does not exist, or access key %s has no grant on it", name, from.Name)
 }
 
 func (c *controller) listAllocations(_ context.Context, from caller, query *api.AllocationQuery) (*api.Page[api.Allocation], error) {

@@ -89,9 +89,9 @@ func (c *controller) sendCatalogEntry(ctx context.Context, entry api.CatalogEntr
 	defer mutex.Unlock()
 	requests := map[cluster.NodeID]*api.ReportRequest{}
 	c.mirror.Mutex.RLock()
-	for _, member := range cmp.Or(c.mirror.State.Groups[entry.ID.Group], new(cluster.Group)).Members {
-		if member.Node != 0 && c.mayRecord(c.mirror.State, member.Node) {
-			requests[member.Node] = &api.ReportRequest{IsRepairOnly: true, CatalogEntry: &entry}
+	for _, id := range listEntryRecorders(c.mirror.State, entry.ID.Group) {
+		if c.mayRecord(c.mirror.State, id) {
+			requests[id] = &api.ReportRequest{IsRepairOnly: true, CatalogEntry: &entry}
 		}
 	}
 	c.mirror.Mutex.RUnlock()
@@ -101,4 +101,28 @@ func (c *controller) sendCatalogEntry(ctx context.Context, entry api.CatalogEntr
 		}
 	}
 	return syncedCount
+}
+
+// listEntryRecorders omits the members of the format 3 release, which answer a request with a CatalogEntry and ignore that.
+func listEntryRecorders(s *state.State, id cluster.GroupID) (ids []cluster.NodeID) {
+	for _, member := range cmp.Or(s.Groups[id], new(cluster.Group)).Members {
+		if member.Node != 0 && s.Nodes[member.Node].Build.MaxVersion >= 4 {
+			ids = append(ids, member.Node)
+		}
+	}
+	return ids
+}
+
+// sendGroupDeletion returns once the running nodes have synced the deletion of a lost group. The state no longer has its members.
+// By themselves they ask for the verdict only later.
+func (c *controller) sendGroupDeletion(ctx context.Context, deleted *state.DeletedGroup) error {
+	if err := c.waitForRecorders(etcdmember.ReadState(c.mirror, func(s *state.State) int { return len(s.Nodes) })); err != nil {
+		return err
+	}
+	requests := etcdmember.ReadState(c.mirror, c.listSyncRequests)
+	for _, request := range requests {
+		request.DeletedGroup, request.DeletedLineage = deleted.ID, deleted.Lineage
+	}
+	c.health.Reports.CollectReports(ctx, requests)
+	return nil
 }
