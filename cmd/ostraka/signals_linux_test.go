@@ -12,14 +12,34 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const childVariable = "OSTRAKA_TEST_IS_SIGNAL_CHILD"
+
+// runInChild repeats t in a new process, because the signals of other tests may still be pending in this one.
+func runInChild(t *testing.T) ([]byte, error) {
+	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1")
+	return child.CombinedOutput()
+}
+
+func TestKnownBugDuplicateSignalEndsThePutOfAStream(t *testing.T) {
+	if os.Getenv(childVariable) == "" {
+		_, err := runInChild(t)
+		require.ErrorContains(t, err, "signal: terminated", "the bug no longer shows")
+		t.Skip("known bug: the second signal of timeout(1) ends a put of a stream before it frees its stripes")
+	}
+	ctx, stop := cancelOnSignal(t.Context())
+	defer stop()
+	trackSignals()
+	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGTERM))
+	<-ctx.Done()
+	runtime.LockOSThread() // This thread takes the signal before the call returns.
+	require.NoError(t, unix.Tgkill(os.Getpid(), unix.Gettid(), syscall.SIGTERM))
+}
+
 // A signal that meets a handler which was not restored ends the test process.
 func TestSignalIsNoticedBeforeItsHandlerRuns(t *testing.T) {
-	// The signals of other tests may still be pending in this process.
-	const childVariable = "OSTRAKA_TEST_IS_SIGNAL_CHILD"
 	if os.Getenv(childVariable) == "" {
-		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), childVariable+"=1")
-		output, err := child.CombinedOutput()
+		output, err := runInChild(t)
 		require.NoError(t, err, "%s", output)
 		return
 	}

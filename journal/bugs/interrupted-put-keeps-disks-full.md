@@ -17,4 +17,6 @@ So before its commit, `put` asks whether a signal is pending, and then whether a
 
 **Cost.** A stream is read ahead through a buffer of 1 MiB, so that a signal can end a blocked read. That copies each byte once more, and was not timed.
 
-**Limits.** SIGKILL, or the same signal again during the cleanup of a stream, ends the process at once. Its stripes then stay for the hour. `timeout` can send its signal twice.
+**Limits.** SIGKILL, or the same signal again during the cleanup of a stream, ends the process at once. Its stripes then stay for the hour.
+`timeout` sends its signal twice, and an independent test, by a model, saw that in about a third of its runs (`core_timeout_keeps_stripes_of_stream`). It stays open, as `TestKnownBugDuplicateSignalEndsThePutOfAStream`.
+The duplicate can arrive before any code restores the handler. Blocking the signals instead would avoid the reset, but the Go runtime unblocks them in each of its threads. A second process could do the cleanup, and was not built.
