@@ -2,11 +2,17 @@
 
 package mount
 
-import "slices"
+import (
+	"context"
+	"slices"
+	"time"
+)
 
 // A file that was opened before and after another mount's save has two inodes in the kernel. A lock gives both the same version,
 // and then joins their handles in one node, so that each reads what the others write. Each inode keeps its own pages.
 // A write must not wait for the pages of another inode while it holds one of its own, so the later handle has direct I/O.
+
+const invalidationTimeout = 5 * time.Second
 
 // hasEarlierHandle reports whether opener has another version of the file n open. The caller holds the mutex.
 func (n *node) hasEarlierHandle(opener process) bool {
@@ -88,9 +94,17 @@ func (f *fileSystem) collectOtherPages(h *fileHandle, change *modification) {
 	f.runLocked(func() { others = h.listOtherInodes() })
 	for _, inode := range others {
 		if change.mayWaitFor(h, inode) {
-			f.server.InodeNotify(inode.id, change.offset, change.length)
+			f.runInvalidation(func() { f.server.InodeNotify(inode.id, change.offset, change.length) })
 		}
 	}
+}
+
+// runInvalidation waits for at most invalidationTimeout. The kernel writes no page of an inode during its truncation,
+// so the truncations of two inodes can wait for each other.
+func (f *fileSystem) runInvalidation(invalidate func()) {
+	ctx, cancel := context.WithTimeout(f.lifetime, invalidationTimeout)
+	defer cancel()
+	_ = runInBackground(ctx, func() error { invalidate(); return nil }) // It continues after the timeout.
 }
 
 // shareChange follows a change through h. It drops its range, or without one all pages, from the other inodes of its node.
@@ -113,7 +127,7 @@ func (f *fileSystem) shareChange(h *fileHandle, change *modification) {
 			})
 		}
 		if change.mayWaitFor(h, inode) {
-			invalidate()
+			f.runInvalidation(invalidate)
 		} else {
 			f.server.InodeNotify(inode.id, withoutPages, 0)
 			go invalidate()

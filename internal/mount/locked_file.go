@@ -95,16 +95,21 @@ func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
 	}
 }
 
-// collectGuardedMappings is collectMappedWrites for the other files that the holder of l has opened under it.
+// collectGuardedMappings is collectMappedWrites for the other inodes of the file of l, and the files that its holder has opened under it.
 // The changed pages of an earlier mapping may be from before the lock.
 func (f *fileSystem) collectGuardedMappings(n *node, l *ownedLock) {
 	nodes := map[*node]bool{}
 	f.runLocked(func() {
 		for _, h := range f.fileHandles {
-			if !l.wasExclusive || !h.isReadable || !h.isWritable || h.node.volume != n.volume || h.node.entry.fileID == l.key.fileID {
+			if !l.wasExclusive || !h.isReadable || !h.isWritable || h.node.volume != n.volume || !l.holder.isCaller(h.opener) {
 				continue
 			}
-			if l.holder.isCaller(h.opener) && h.opened.startedAt.After(l.requestedAt) && l.mayGuard(h.node) {
+			if h.node.entry.fileID == l.key.fileID {
+				// A close that ends the lock writes only the pages of its own inode.
+				if h.node != n || len(n.listInodes()) > 1 {
+					nodes[h.node] = true
+				}
+			} else if h.opened.startedAt.After(l.requestedAt) && l.mayGuard(h.node) {
 				nodes[h.node] = true
 			}
 		}

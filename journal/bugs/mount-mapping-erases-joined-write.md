@@ -11,3 +11,5 @@ Found by an independent test of the mount, by a model.
 **Test.** `TestLocks/MappingKeepsOtherWrites`, which failed before.
 
 **Cost.** One more notification for each write to such a file.
+
+**Related, by reading.** A close that ended the lock did not collect the other inode's pages; the same test now covers that. Truncations of both inodes at once could wait for each other's changed pages, so that wait now ends after 5 s. No test covers it.

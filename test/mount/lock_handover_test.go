@@ -105,6 +105,13 @@ func testMappingKeepsOtherWrites(t *testing.T, f *fixture) {
 		require.NoError(t, lockRange(files[0], unix.F_UNLCK, 0, 0))
 		f.RequireFile(name, []byte("1MW0"))
 	}
+
+	files := openTwice("closed")
+	runWithoutFork(func() {
+		mapFile(t, files[0], 4)[1] = 'M'
+		require.NoError(t, files[1].Close())
+	})
+	f.RequireFile("closed", []byte("1M00"))
 }
 
 func testOpenUnderLockIsJoined(t *testing.T, f *fixture) {
