@@ -43,7 +43,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 		return f.commitConflictCopy(ctx, n)
 	}
 	if f.runLocked(n.applyOwnerBase); !e.isOutdated || e.size == 0 && n.entry.size == 0 {
-		commit := f.commitIfUnchanged
+		commit := f.commitLockedEdit
 		if e.isAppend && e.size > 0 {
 			commit = f.commitAppend
 		}

@@ -187,9 +187,9 @@ func (f *fileSystem) fenceOwner(v *volume, lost *ownedLock) {
 	}
 }
 
-// confirmOtherHolders precedes the adoption of another version by n for the lock own. The holder of a broken lock on the same file
+// confirmOtherHolders precedes the adoption of another version by n. The holder of a broken lock on its fileID
 // would read that version from the kernel's pages without a request, so it must release its lock first.
-func (f *fileSystem) confirmOtherHolders(ctx context.Context, n *node, own *ownedLock) error {
+func (f *fileSystem) confirmOtherHolders(ctx context.Context, n *node, fileID uint64) error {
 	v, conditions := n.volume, map[*ownedLock]history.Condition{}
 	// A request in progress reports the loss of its own lock.
 	isIdleReader := func(l *ownedLock) bool {
@@ -199,7 +199,7 @@ func (f *fileSystem) confirmOtherHolders(ctx context.Context, n *node, own *owne
 	}
 	f.runLocked(func() {
 		for _, l := range v.locks {
-			if condition, isHeld := l.GetCondition(); isHeld && l.key.fileID == own.key.fileID && !l.key.isFormer && isIdleReader(l) {
+			if condition, isHeld := l.GetCondition(); isHeld && l.key.fileID == fileID && !l.key.isFormer && isIdleReader(l) {
 				conditions[l] = condition
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/engine/content"
 )
 
 // The reply to a lock has no attributes, so after an adoption the kernel asks for the size at the holder's next read or lseek.
@@ -20,13 +22,15 @@ type kernelSize struct {
 	hasUncachedAttributes bool
 
 	// fileSystem.mutex guards the fields below. hasGrown means that the kernel may lack the end of an adopted version.
-	hasGrown bool
+	hasGrown      bool
+	adoptionCount uint64
 	// shrunkAt is the last adoption of a shorter version, and pageReadAt the last cached read.
 	shrunkAt, pageReadAt time.Time
 }
 
 // recordAdoptedSize needs the mutex.
 func (k *kernelSize) recordAdoptedSize(previous, adopted int64) {
+	k.adoptionCount++
 	if k.hasGrown = k.hasGrown || adopted > previous; adopted < previous {
 		k.shrunkAt = time.Now()
 	}
@@ -50,25 +54,25 @@ func (h *fileHandle) needsEmptyCache() bool {
 func (f *fileSystem) updateKernel(ctx context.Context, n *node, isForced bool) error {
 	n.refreshMutex.Lock()
 	defer n.refreshMutex.Unlock()
-	var adopted entry
+	var adoptionCount uint64
 	var isOutdated, hasGrown, hasAdoptedVersion bool
 	var inodes []*node
 	f.runLocked(func() {
-		adopted, isOutdated, hasAdoptedVersion, inodes = n.entry, n.hasOutdatedPages, n.hasAdoptedVersion, n.listInodes()
-		hasGrown = n.hasGrown && (n.edit == nil || n.edit.isAppend) && adopted.size > 0 && adopted.content != nil
+		adoptionCount, isOutdated, hasGrown = n.adoptionCount, n.hasOutdatedPages, n.hasGrown
+		hasAdoptedVersion, inodes = n.hasAdoptedVersion, n.listInodes()
 	})
 	if !isOutdated && !isForced {
 		return nil
 	}
 	if hasGrown {
-		lastByte := make([]byte, 1)
-		if err := adopted.content.ReadAt(ctx, lastByte, adopted.size-1); err != nil {
+		lastByte, offset, err := f.readLastByte(ctx, n)
+		if err != nil {
 			return err
 		}
 		// Otherwise a concurrent read would get the zeros behind the earlier end.
 		f.invalidatePages(n)
 		for _, inode := range inodes {
-			f.server.InodeNotifyStoreCache(inode.id, adopted.size-1, lastByte)
+			f.server.InodeNotifyStoreCache(inode.id, offset, lastByte)
 		}
 	}
 	f.invalidatePages(n)
@@ -76,11 +80,29 @@ func (f *fileSystem) updateKernel(ctx context.Context, n *node, isForced bool) e
 	n.hasUncachedAttributes = hasAdoptedVersion
 	n.attributeMutex.Unlock()
 	f.runLocked(func() {
-		if n.entry.stamp == adopted.stamp {
-			n.hasOutdatedPages, n.hasGrown = false, false
+		if n.adoptionCount == adoptionCount {
+			n.hasOutdatedPages, n.hasGrown, n.hasRebasedPages = false, false, false
 		}
 	})
 	return nil
+}
+
+// readLastByte includes the unsaved changes of n. It returns no byte for an empty file.
+func (f *fileSystem) readLastByte(ctx context.Context, n *node) (lastByte []byte, offset int64, _ error) {
+	if err := n.acquireLock(ctx); err != nil {
+		return nil, 0, err
+	}
+	defer n.releaseLock()
+	var version *content.Version
+	f.runLocked(func() { version, offset = n.entry.content, n.getSize()-1 })
+	switch lastByte = make([]byte, 1); {
+	case offset >= 0 && n.edit != nil:
+		return lastByte, offset, n.edit.draft.ReadAt(ctx, lastByte, offset)
+	case offset >= 0 && version != nil:
+		return lastByte, offset, version.ReadAt(ctx, lastByte, offset)
+	default:
+		return nil, 0, nil
+	}
 }
 
 // invalidateAttributes makes the next stat of n reach the mount.

@@ -196,7 +196,7 @@ func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *o
 			entries[paths[n]] = current
 		}
 		if current.fileID == previousStamps[n].fileID && current.stamp != previousStamps[n] {
-			if err := f.confirmOtherHolders(ctx, n, l); err != nil {
+			if err := f.confirmOtherHolders(ctx, n, l.key.fileID); err != nil {
 				return err
 			}
 		}
@@ -218,6 +218,10 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 		f.invalidatePages(n)
 	}
 	if err := n.acquireLock(ctx); err != nil {
+		return err
+	}
+	if _, err := f.rebaseLockedEdit(ctx, n, &current); err != nil {
+		n.releaseLock()
 		return err
 	}
 	var hasOthersEdit, needsEmptyCache bool

@@ -284,6 +284,16 @@ func (l *ownedLock) mayGuard(other *node) bool {
 	return l.mayGuardAnyFile || isAppend || strings.HasPrefix(other.name, strings.TrimSuffix(name, path.Ext(name)))
 }
 
+// findEarlierConflict returns errConflict if a save has put the writes of the holder of l to n into a conflict copy.
+// That may have been the unlock of another process, which shares the edit. The caller holds the mutex.
+func (l *ownedLock) findEarlierConflict(n *node) error {
+	hasWritten := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.hasWritten && l.holder.isCaller(h.opener) })
+	if hasWritten && l.wasExclusive && errors.Is(n.failure, errConflict) {
+		return errConflict
+	}
+	return nil
+}
+
 // saveLockedFiles precedes the end or the downgrade of l, whose next holder must see what this one has written.
 // It saves the other files first, because a journal must not be older than its database. It calls onFailure for each failed save.
 func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock, onFailure func(*node)) error {
@@ -309,7 +319,11 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 				continue
 			}
 		}
-		if saveErr := f.saveFile(ctx, saved, nil, nil); saveErr != nil {
+		saveErr := f.saveFile(ctx, saved, nil, nil)
+		if saveErr == nil && slices.Contains(locked, saved) {
+			f.runLocked(func() { saveErr = l.findEarlierConflict(saved) })
+		}
+		if saveErr != nil {
 			hasFailedJournal = hasFailedJournal || !errors.Is(saveErr, errConflict) && !slices.Contains(locked, saved)
 			onFailure(saved)
 			// The close of another file reports its conflict. Here it would mean that the locked file was refused.

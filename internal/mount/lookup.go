@@ -309,6 +309,11 @@ func (n *node) adoptVersion(found *entry) {
 		e.draft.ReplacePrefix(n.entry.size, found.content)
 		e.shared, e.size = sharedContent{version: found.content}, e.draft.GetSize()
 	}
+	n.setAdoptedVersion(found)
+}
+
+// setAdoptedVersion leaves any edit to the caller, which holds both locks.
+func (n *node) setAdoptedVersion(found *entry) {
 	n.recordAdoptedSize(n.entry.size, found.size)
 	n.entry, n.hasOutdatedPages, n.hasOutdatedSize, n.hasAdoptedVersion = *found, true, true, true
 }

@@ -102,14 +102,15 @@ func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
 }
 
 func TestKnownBugDisjointLockedRangesConflict(t *testing.T) {
+	requirePrograms(t, "python3")
 	f := newFixture(t, startCluster(t))
-	f.PutFile("file", []byte("...."))
-	ours, theirs := f.first.openFile("file", os.O_RDWR), f.second.openFile("file", os.O_RDWR)
-	require.NoError(t, errors.Join(lockRange(ours, unix.F_WRLCK, 0, 2), lockRange(theirs, unix.F_WRLCK, 2, 2)))
+	f.PutFile("file", []byte("......"))
+	ours, runInChild := f.first.openFile("file", os.O_RDWR), f.first.mapInChild("file")
+	require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
+	require.NoError(t, writeLockedRange(f.second.openFile("file", os.O_RDWR), "bb", 2))
+	runInChild("fcntl.lockf(descriptor, fcntl.LOCK_EX, 2, 4)")
 	writeTextAt(t, ours, "aa", 0)
-	writeTextAt(t, theirs, "bb", 2)
-	require.NoError(t, lockRange(theirs, unix.F_UNLCK, 2, 2))
 	require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 2), unix.ESTALE, "the bug is fixed: remove the known issue")
-	f.RequireFile("file", []byte("..bb"))
-	require.Equal(t, []string{"aa.."}, f.second.readConflictCopies())
+	f.RequireFile("file", []byte("..bb.."))
+	require.Equal(t, []string{"aabb.."}, f.second.readConflictCopies())
 }

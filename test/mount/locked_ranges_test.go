@@ -1,0 +1,74 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func writeLockedRange(file *os.File, text string, offset int64) error {
+	if err := lockRange(file, unix.F_WRLCK, offset, int64(len(text))); err != nil {
+		return err
+	}
+	_, err := file.WriteAt([]byte(text), offset)
+	return cmp.Or(err, lockRange(file, unix.F_UNLCK, offset, int64(len(text))))
+}
+
+func testDisjointRanges(t *testing.T, f *fixture) {
+	for name, padding := range map[string]string{"small": "", "large": makeText("padding", 1<<20)} {
+		f.PutFile(name, []byte("......"+padding))
+		ours, theirs := f.first.openFile(name, os.O_RDWR), f.second.openFile(name, os.O_RDWR)
+		require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
+		writeTextAt(t, ours, "a", 0)
+		require.NoError(t, writeLockedRange(theirs, "bb", 2))
+		require.NoError(t, lockRange(ours, unix.F_UNLCK, 0, 2))
+		f.RequireFile(name, []byte("a.bb.."+padding))
+
+		// A further lock moves the unsaved changes too, and gives the new size.
+		require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
+		writeTextAt(t, ours, "AA", 0)
+		end := int64(len("......" + padding))
+		require.NoError(t, cmp.Or(writeLockedRange(theirs, "cc", 4), writeLockedRange(theirs, "end", end)))
+		require.NoError(t, lockRange(ours, unix.F_WRLCK, 4, 2))
+		require.Equal(t, "AAbbcc", readStart(ours)[:6])
+		writeTextAt(t, ours, "C", 4)
+		require.NoError(t, ours.Close())
+		f.RequireFile(name, []byte("AAbbCc"+padding+"end"))
+	}
+	require.Empty(t, f.second.readConflictCopies())
+}
+
+func testRebaseHidesNoConflict(t *testing.T, f *fixture) {
+	for name, overlap := range map[string]struct {
+		lockLength, offset int64
+		theirContent       string
+	}{
+		"changed-range": {2, 0, ".b.."}, "shortened": {2, 0, "..b"}, "unlocked-write": {2, 2, "...b"}, "whole-file": {0, 0, "...b"},
+	} {
+		f.PutFile(name, []byte("...."))
+		ours := f.first.openFile(name, os.O_RDWR)
+		require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, overlap.lockLength))
+		writeTextAt(t, ours, "a", 0)
+		writeTextAt(t, ours, "a", overlap.offset)
+		f.second.writeFile(name, overlap.theirContent)
+		require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 0), syscall.ESTALE, name)
+		f.RequireFile(name, []byte(overlap.theirContent))
+	}
+}
+
+func testUnlockReportsSharedConflict(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("...."))
+	ours := f.first.openFile("file", os.O_RDWR)
+	other := f.first.openFile("file", os.O_RDONLY)
+	require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
+	writeTextAt(t, ours, "aa", 0)
+	f.second.writeFile("file", "bbbb")
+	require.ErrorIs(t, other.Sync(), syscall.ESTALE)
+	require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 2), syscall.ESTALE)
+}
