@@ -47,7 +47,7 @@ Each repeated at least twice, and passes with `CONTROL=1`.
 
 1. By reading: `checkCallerIsStillValid` omits a gateway's reads, and a gateway's body has no timeout. So a removed gateway's request with a withheld body would get the secrets of later keys (A15). It needs a modified gateway, and was not tried. [Fixed since](bugs/controller-api-leads.md).
 2. `put -r` by an allocation's only writer at 4 Mbit/s failed or timed out in 8 of 8 runs beside 15 other transfers (ddfcc8e: 1 of 8), but in none of 7 with fewer. Load is not ruled out.
-3. A rename on a mount into a directory that another mount renames at the same time succeeds, and restores the old directory. Seen once; nothing was lost.
+3. A rename on a mount into a directory that another mount renames at the same time succeeds, and restores the old directory. Seen once; nothing was lost. **Outcome,** by reading: it is the rule for each new name (`commitInDirectories`), which lets a save by rename outlast the removal of its directory. The manual now says so.
 4. By reading: `FetchClientWrites` takes a gateway that is silent for 1 s for one that knows nothing, as after a cut between two gateways.
    Outcome: it now counts as [lost](bugs/repetition-of-lost-attempt.md), so a repetition spares the saves of other access keys. A first attempt of the SDK for C++ then lacks evidence, and is refused. Frames of ffmpeg can still be misordered, as they can with a pause; that was not run.
 5. By reading: `Edit.Commit` waits for its turn with the edit's shared deadline, unlike `Append`, and a paused appender's ticket can delay it by 64 s.
