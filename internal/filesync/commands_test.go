@@ -40,7 +40,10 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"restored-over":              testBackupOverItsWorkingCopyIsNoMerge,
 		"repeated-beside-later-file": testLaterFileHidesNoDeletionFromAnAtomicRepetition,
 		"repeated-from-later-source": testLaterSourceHidesNoDeletionFromARepetition,
-		"pruned-copy":                testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
+		"merged-without-marker":      testMergeThatDeletesAMarkerIsAConflict, "merged-earlier-marker": testMergeThatBringsAnEarlierMarkerIsAConflict,
+		"merged-deletion": testMergeRestoresNoDeletedFile, "mirrored": testEditAfterAMirroringIsStored,
+		"repeated-preview": testDryRunShowsTheConflictOfARepetition,
+		"pruned-copy":      testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
 		"interrupted": testInterruptionEndsTheUploadOfOneFile,
 	} {
 		t.Run(name, func(t *testing.T) {

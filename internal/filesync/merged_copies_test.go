@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/filesync/plan"
 	"github.com/picoleta/ostraka/internal/filesync/record"
 )
@@ -80,4 +81,86 @@ func testBackupOverItsWorkingCopyIsNoMerge(f *treeFixture) {
 	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, nil))
 	f.requireStored("scene", "edit")
 	f.requireStored("other", "edit")
+}
+
+// waitForNextFileTime returns once the filesystem's coarse clock has advanced.
+func (f *treeFixture) waitForNextFileTime() {
+	path := filepath.Join(f.TempDir(), "clock")
+	getFileTime := func() time.Time {
+		require.NoError(f, os.WriteFile(path, []byte("."), 0o600))
+		info, err := os.Stat(path)
+		require.NoError(f, err)
+		return info.ModTime()
+	}
+	// One tick of the kernel's clock takes up to 10 ms, and files that were not yet read have no finer time.
+	for start := getFileTime(); getFileTime().Sub(start) <= 10*time.Millisecond; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// forkCopy returns a copy of the working copy, which then fetches a colleague's save of "scene".
+func (f *treeFixture) forkCopy() *treeFixture {
+	f.storeFiles("original", "scene")
+	f.transferTree(plan.Policy{}, nil)
+	copied := f.copyTo(f.TempDir())
+	f.waitForNextFileTime()
+	f.storeFiles("colleague's", "scene")
+	f.transferTree(plan.Policy{}, nil)
+	f.waitForNextFileTime()
+	return copied
+}
+
+// mirrorTo acts like rsync --archive --delete on the record, and on names.
+func (f *treeFixture) mirrorTo(target *treeFixture, names ...string) {
+	f.waitForNextFileTime()
+	script := `rm "$1"/.ostraka/.state-* && cp -a --parents .ostraka/.state-* "${@:2}" "$1"`
+	command := exec.Command("bash", append([]string{"-c", script, "mirror", target.directory}, names...)...)
+	command.Dir = f.directory
+	require.NoError(f, command.Run())
+	f.waitForNextFileTime()
+}
+
+func testMergeThatDeletesAMarkerIsAConflict(f *treeFixture) {
+	copied := f.forkCopy()
+	if localfs.StatDirectory(copied.directory).BirthTime == 0 {
+		f.Skip("the filesystem has no birth times")
+	}
+	copied.writeFiles("edit", "scene")
+	f.mirrorTo(copied, ".ostraka/record.db")
+	require.Equal(f, 1, copied.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "colleague's")
+}
+
+func testMergeThatBringsAnEarlierMarkerIsAConflict(f *treeFixture) {
+	copied := f.forkCopy()
+	copied.writeFiles("edit", "scene")
+	f.storeFiles("colleague's", "new")
+	f.transferTree(plan.Policy{}, nil)
+	require.NoError(f, os.Remove(filepath.Join(f.directory, "new"))) // The other copy lacks it.
+	copied.mirrorTo(f, "scene")
+	require.Equal(f, 2, f.transferTree(plan.Policy{IsUpload: true, Delete: true}, nil))
+	f.requireStored("new", "colleague's")
+	f.requireStored("scene", "colleague's")
+}
+
+func testEditAfterAMirroringIsStored(f *treeFixture) {
+	copied := f.forkCopy()
+	f.mirrorTo(copied, ".ostraka/record.db", "scene")
+	copied.writeFiles("edit", "scene")
+	require.Zero(f, copied.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "edit")
+}
+
+func testMergeRestoresNoDeletedFile(f *treeFixture) {
+	f.storeFiles("original", "dropped", "draft", "scene")
+	f.transferTree(plan.Policy{}, nil)
+	copied := f.copyTo(f.TempDir())
+	copied.writeFiles("edit", "dropped")
+	f.deleteStored("dropped")
+	require.Zero(f, f.transferTree(plan.Policy{Delete: true}, nil))
+	require.NoError(f, os.Remove(filepath.Join(f.directory, "draft")))
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true, Delete: true}, nil))
+	require.Equal(f, 2, f.copyTo(copied.directory).transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireNotStored("dropped")
+	f.requireNotStored("draft")
 }

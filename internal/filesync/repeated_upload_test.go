@@ -94,3 +94,12 @@ func testLaterSourceHidesNoDeletionFromARepetition(f *treeFixture) {
 	require.Equal(f, 1, f.transferTree(plan.Policy{IsUpload: true, Delete: true}, nil))
 	f.requireNotStored("consumed")
 }
+
+func testDryRunShowsTheConflictOfARepetition(f *treeFixture) {
+	f.interruptUpload()
+	options := f.makeOptions(plan.Policy{IsUpload: true}, nil)
+	options.IsDryRun = true
+	summary, err := runTransfer(f.Context(), f.allocation, f.directory, "tree", options)
+	require.NoError(f, err)
+	require.Equal(f, 1, summary.ConflictCount)
+}

@@ -414,3 +414,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [`put -r` over a slow link failed beside another writer](forwarded-writes-expire-on-slow-link.md)
 - Open: [Requests fail on a link of 1 Mbit/s](open-requests-fail-on-very-slow-link.md)
 - Open: [An append starves behind a mount's range saves](open-append-starves-behind-range-saves.md)
+- [The first detection of merged working copies missed four merges](merged-working-copy-gaps.md)
+- [The marker of a working copy failed backups and other accounts' commands](marker-refused-backups.md)
+- [`put -r --dry-run` hid the conflict of a repeated creation](dry-run-hid-conflict-of-repetition.md)

@@ -17,5 +17,5 @@ The intent stays until a transfer succeeds, or a failed repetition would erase i
 
 **Tests.** `TestCommandsKeepOtherChanges/repeated-upload` and `repeated-atomic`.
 
-**Cost.** One read for a command that creates files. Such a file is sent before its conflict shows, and `--dry-run` lists it as `store` until then.
+**Cost.** One read for a command that creates files. Such a file is sent before its conflict shows.
 A write has one base version, which left [a gap](atomic-repetition-restored-deleted-file.md).

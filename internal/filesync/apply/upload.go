@@ -32,6 +32,11 @@ type Upload struct {
 
 // StoreFiles carries out the actions of files, or with isDryRun only lists them.
 func (u *Upload) StoreFiles(ctx context.Context, files []*plan.File, isDryRun bool) error {
+	if isDryRun {
+		if err := u.previewRepetitions(ctx, files); err != nil {
+			return err
+		}
+	}
 	if u.IsAtomic {
 		if err := u.checkAtomicPlan(files); isDryRun && errors.Is(err, ErrConflict) {
 			files = slices.DeleteFunc(files, (*plan.File).NeedsWrite) // The result lists only the conflicts.
@@ -252,7 +257,7 @@ func (u *Upload) finishWrite(file *plan.File, version uint64, err error) error {
 	case errors.Is(err, client.ErrConcurrentWrite) && u.isRepeatedCreation(file):
 		file.Doubt = plan.Interrupted
 		u.Record.UpdateEntry(file)
-		return conflictError{u.GetLocalPath(file.Name), "its last transfer was interrupted, and it was deleted in the allocation since"}
+		return conflictError{u.GetLocalPath(file.Name), deletedCreationReason}
 	case isConflict && !u.IfAbsent:
 		return conflictError{u.GetLocalPath(file.Name), "it was changed in the allocation during this command"}
 	}

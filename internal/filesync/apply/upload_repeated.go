@@ -14,6 +14,8 @@ import (
 // An interrupted command may have created a file that someone has deleted since, which no listing shows.
 // So the repetition of that write begins with the interrupted one, and the members report the deletion as a conflict.
 
+const deletedCreationReason = "its last transfer was interrupted, and it was deleted in the allocation since"
+
 func (u *Upload) isRepeatedCreation(file *plan.File) bool {
 	return file.IsRepeatedCreation && file.Action == plan.Transfer && !u.Policy.Force && !u.IfAbsent
 }
@@ -58,12 +60,12 @@ func (u *Upload) prepareWrite(ctx context.Context, files ...*plan.File) (context
 	return ctx, (*client.Allocation)((*engine.Handle)(u.begun).WithBaseVersion(writeBase))
 }
 
-// checkRepeatedCreations searches the log below the base version of an atomic write for the writes of the interrupted command.
-// Such a file is absent now, so someone has deleted it.
-func (u *Upload) checkRepeatedCreations(ctx context.Context, files []*plan.File) error {
-	creationBase, version, _ := u.findBaseVersions(files)
-	if version == creationBase {
-		return nil
+// findDeletedCreations searches the log up to version for writes of the files whose creation the command repeats.
+// Such a file is absent now, so someone has deleted it. isComplete is false if that log is pruned.
+func (u *Upload) findDeletedCreations(ctx context.Context, files []*plan.File, version uint64) (deleted []*plan.File, isComplete bool, err error) {
+	creationBase, _, _ := u.findBaseVersions(files)
+	if version <= creationBase {
+		return nil, true, nil
 	}
 	repeated := map[string]*plan.File{}
 	for _, file := range files {
@@ -75,20 +77,52 @@ func (u *Upload) checkRepeatedCreations(ctx context.Context, files []*plan.File)
 		if errors.Is(err, client.ErrVersionPruned) {
 			break
 		} else if err != nil {
-			return err
+			return nil, false, err
 		}
 		for _, operation := range record.Operations {
 			for _, change := range operation.Changes {
 				if file := repeated[change.Path]; file != nil && operation.FileCount > 0 && record.Version > file.Intent.GetCreationBase() {
-					return fmt.Errorf("nothing was stored, because %s was deleted after an interrupted command had stored it: %w",
-						change.Path, ErrConflict)
+					deleted = append(deleted, file)
+					delete(repeated, change.Path)
 				}
 			}
 		}
 		if record.Version <= creationBase+1 {
-			return nil
+			return deleted, true, nil
 		}
 	}
-	return fmt.Errorf("nothing was stored: the log no longer shows whether the files of an interrupted command were deleted since; "+
-		"repeat it without --atomic: %w", ErrConflict)
+	return deleted, false, nil
+}
+
+// checkRepeatedCreations covers the history below the base version of an atomic write.
+func (u *Upload) checkRepeatedCreations(ctx context.Context, files []*plan.File) error {
+	_, writeBase, _ := u.findBaseVersions(files)
+	deleted, isComplete, err := u.findDeletedCreations(ctx, files, writeBase)
+	switch {
+	case len(deleted) > 0:
+		return fmt.Errorf("nothing was stored: %s: %s: %w", u.GetLocalPath(deleted[0].Name), deletedCreationReason, ErrConflict)
+	case err == nil && !isComplete:
+		return fmt.Errorf("nothing was stored: the log no longer shows whether the files of an interrupted command were deleted since; "+
+			"repeat it without --atomic: %w", ErrConflict)
+	}
+	return err
+}
+
+// previewRepetitions reports the conflicts that the members would, as far as the log shows them.
+func (u *Upload) previewRepetitions(ctx context.Context, files []*plan.File) error {
+	if !slices.ContainsFunc(files, u.isRepeatedCreation) {
+		return nil
+	}
+	version, err := u.Allocation.GetVersion(ctx)
+	if err != nil {
+		return err
+	}
+	deleted, _, err := u.findDeletedCreations(ctx, files, version)
+	for _, file := range deleted {
+		if !file.Type.IsDir() || u.IsAtomic {
+			file.Action = plan.Conflict
+			u.Group.ReportConflict(u.GetLocalPath(file.Name), deletedCreationReason)
+		}
+	}
+	return err
 }

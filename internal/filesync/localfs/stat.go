@@ -26,6 +26,8 @@ type Directory struct {
 	// Label is the text by which the records of earlier releases knew the directory.
 	Label       string
 	IsMountRoot bool
+	// BirthTime is in Unix nanoseconds, or 0 if the filesystem has none.
+	BirthTime int64
 }
 
 // NewLocal converts the result of a stat call that has just returned.

@@ -28,8 +28,11 @@ func StatDirectory(path string) Directory {
 	if err != nil || !info.IsDir() {
 		return Directory{}
 	}
-	inode := info.Sys().(*syscall.Stat_t).Ino
-	return Directory{Identity: inode, Label: fmt.Sprintf("%x", inode), IsMountRoot: isOnOtherDevice(info, path+"/..")}
+	status := info.Sys().(*syscall.Stat_t)
+	return Directory{
+		Identity: status.Ino, Label: fmt.Sprintf("%x", status.Ino), IsMountRoot: isOnOtherDevice(info, path+"/.."),
+		BirthTime: status.Birthtimespec.Nano(),
+	}
 }
 
 // IsInMemory reports whether path is on a filesystem without writeback.

@@ -54,7 +54,8 @@ func StatDirectory(path string) Directory {
 	}
 	var generation []byte
 	if status.Mask&unix.STATX_BTIME != 0 {
-		directory.Label = fmt.Sprintf("%x %x", inode, time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano())
+		directory.BirthTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
+		directory.Label = fmt.Sprintf("%x %x", inode, directory.BirthTime)
 	} else {
 		directory.Label = fmt.Sprintf("%x fsid %x", inode, filesystem.Fsid.Val)
 		if handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, 0); err == nil && !isFAT {

@@ -96,9 +96,14 @@ func (r *Record) attachEntry(f *plan.File, key string) (exists bool) {
 	if entry != nil {
 		f.Entry, f.ReplacedParentCount = entry.Entry, r.countReplacedParents(owner, f.LocalPath, entry)
 		f.Earlier = slices.Clone(f.Earlier)
-		f.IsRecordCopied = len(entry.parents) > 0 && entry.parents[len(entry.parents)-1] != owner.identity
+		f.IsRecordCopied = entry.isCopiedTo(owner)
 	}
 	return entry != nil
+}
+
+// isCopiedTo reports whether the entry was last updated in another DirectoryName than that of owner.
+func (v *value) isCopiedTo(owner *store) bool {
+	return len(v.parents) > 0 && v.parents[len(v.parents)-1] != owner.identity
 }
 
 // statFile sets f.Local if the file exists with f.Type, and reports whether it could tell.
@@ -162,7 +167,9 @@ func (r *Record) UpdateEntry(f *plan.File) {
 		if entry.deletedAt = time.Now().Unix(); previous != nil && previous.deletedAt != 0 {
 			entry.deletedAt = previous.deletedAt
 		}
-		if len(f.Earlier) == 0 || time.Since(time.Unix(entry.deletedAt, 0)) > tombstoneLifetime {
+		// Without earlier content, a tombstone still tells a file that a merge brings back from a new one.
+		wasStored := previous != nil && (previous.Base != nil || previous.deletedAt != 0) && !f.Type.IsDir()
+		if (len(f.Earlier) == 0 && !wasStored) || time.Since(time.Unix(entry.deletedAt, 0)) > tombstoneLifetime {
 			entry = nil
 		}
 	}

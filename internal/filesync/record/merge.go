@@ -10,98 +10,149 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/filesync/plan"
 )
 
-// markerFormat names the empty file that each update of the database renames: its time in Unix nanoseconds, and its transaction ID.
-// A merge of two copies keeps one database, but the marker of each. The names sort by time.
-const markerFormat = ".state-%020d-%d"
+// A merge of two copies of a working copy keeps the newer database, whose Bases do not describe the edits of the other copy.
 
-type marker struct {
-	path          string
-	transactionID int
+// markerFormat names the link that each update of the database renames. It has the time of the update in Unix nanoseconds,
+// as does the sequence number of the updated bucket. The names sort by time.
+const markerFormat = ".state-%020d"
+
+func (s *store) getMarkerPath(updatedAt uint64) string {
+	return getStorePath(s.directory, fmt.Sprintf(markerFormat, updatedAt))
 }
 
-// listMarkers returns the oldest first. During a transaction, no other command renames one.
-func (s *store) listMarkers() (markers []marker, err error) {
+// listMarkers returns their times, oldest first. During a transaction, no other command renames one.
+func (s *store) listMarkers() (markers []uint64, err error) {
 	children, err := os.ReadDir(getStorePath(s.directory, ""))
 	for _, child := range children {
-		var updatedAt int64
-		m := marker{path: getStorePath(s.directory, child.Name())}
-		if _, err := fmt.Sscanf(child.Name(), markerFormat, &updatedAt, &m.transactionID); err == nil {
-			markers = append(markers, m)
+		var updatedAt uint64
+		if _, err := fmt.Sscanf(child.Name(), markerFormat, &updatedAt); err == nil && fmt.Sprintf(markerFormat, updatedAt) == child.Name() {
+			markers = append(markers, updatedAt)
 		}
 	}
 	return markers, err
 }
 
-// isMerged reports whether the files may include edits of a copy that never had the Bases of transaction committedID.
-// A database that precedes the newest marker has replaced a newer file, so it was restored, and its files with it.
-func isMerged(markers []marker, committedID int) bool {
-	return len(markers) > 1 && markers[len(markers)-1].transactionID <= committedID
-}
-
-// markMerged sets a Doubt that ends as soon as a command finds the file equal to its Base.
-func (v *value) markMerged() {
-	if v.Base != nil && v.Doubt == plan.NoDoubt {
-		v.Doubt = plan.Merged
-	}
-}
-
-// resolveMerge leaves one marker. It first marks all entries, because those outside this command's scope need the evidence too.
-func (s *store) resolveMerge() error {
-	var markers []marker
-	var needsMarks bool
-	err := s.readBucket(func(bucket *bbolt.Bucket) (err error) {
-		markers, err = s.listMarkers()
-		needsMarks = bucket != nil && isMerged(markers, bucket.Tx().ID())
-		return err
-	})
-	if err != nil || len(markers) < 2 {
-		return err
-	}
-	if needsMarks {
-		err = runTransaction(getStorePath(s.directory, databaseName), true, func(transaction *bbolt.Tx) error {
-			return transaction.ForEach(func(_ []byte, bucket *bbolt.Bucket) error { return markBucket(bucket) })
-		})
-	}
-	if err == nil {
-		err = removeMarkers(markers[1:])
-	}
-	return s.wrapWriteError(err)
-}
-
-func markBucket(bucket *bbolt.Bucket) error {
-	marked := map[string][]byte{}
-	for key, encoded := range scanPrefix(bucket.Cursor(), "") {
-		var entry value
-		if err := codec.Decode(encoded, &entry); err != nil {
-			return fmt.Errorf("key %q: %w", key, err)
-		}
-		entry.markMerged()
-		marked[key] = codec.Encode(&entry)
-	}
-	return writeValues(bucket, marked)
-}
-
-func removeMarkers(markers []marker) error {
-	for _, m := range markers {
-		if err := os.Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *store) removeMarkers(markers []uint64) error {
+	for _, updatedAt := range markers {
+		if err := os.Remove(s.getMarkerPath(updatedAt)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-// renewMarker precedes the commit of transaction, so that no copy with other Bases has the same marker.
-func (s *store) renewMarker(transaction *bbolt.Tx) error {
+func getUpdateTime(transaction *bbolt.Tx) (updatedAt uint64) {
+	_ = transaction.ForEach(func(_ []byte, bucket *bbolt.Bucket) error { // It returns only the errors of this function.
+		updatedAt = max(updatedAt, bucket.Sequence())
+		return nil
+	})
+	return updatedAt
+}
+
+// renewMarker leaves one marker, which no copy with other Bases has. It precedes the commit, so a crash looks like a restore.
+// A sticky directory or a lack of inodes can prevent that. The update then goes ahead under the earlier marker.
+func (s *store) renewMarker(bucket *bbolt.Bucket) error {
+	updatedAt := max(uint64(time.Now().UnixNano()), getUpdateTime(bucket.Tx())+1)
+	if s.replaceMarkers(s.getMarkerPath(updatedAt)) != nil {
+		return nil //nolint:nilerr // See above.
+	}
+	return bucket.SetSequence(updatedAt)
+}
+
+func (s *store) replaceMarkers(path string) error {
 	markers, err := s.listMarkers()
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case len(markers) > 0:
+		if err := s.removeMarkers(markers[1:]); err != nil {
+			return err
+		}
+		return os.Rename(s.getMarkerPath(markers[0]), path)
+	case os.Symlink(lockName, path) == nil: // rsync copies a link from its listing, so it cannot vanish during a backup.
+		return nil
+	default:
+		return os.WriteFile(path, nil, 0o666)
 	}
-	path := getStorePath(s.directory, fmt.Sprintf(markerFormat, time.Now().UnixNano(), transaction.ID()))
-	if len(markers) > 0 {
-		return os.Rename(markers[0].path, path)
+}
+
+// merge is the evidence that a store has files of another copy. The zero value means none.
+type merge struct {
+	// hasEarlierMarker means that the marker of an earlier copy lies beside the latest database.
+	// A database that precedes a marker has replaced a newer one instead, so it was restored, and its files with it.
+	hasEarlierMarker bool
+	// arrivedAt, unless 0, is when a database that was written elsewhere may have replaced that of an existing copy.
+	// The merge can have deleted that copy's marker, as rsync --update --delete does.
+	arrivedAt int64
+}
+
+func (s *store) findMerge(transaction *bbolt.Tx) (m merge, err error) {
+	markers, err := s.listMarkers()
+	if updatedAt := getUpdateTime(transaction); len(markers) > 0 {
+		m.hasEarlierMarker = markers[0] < updatedAt && markers[len(markers)-1] <= updatedAt
 	}
-	return os.WriteFile(path, nil, 0o666)
+	createdAt := localfs.StatDirectory(s.directory + "/" + DirectoryName).BirthTime
+	if database, _ := localfs.StatFile(getStorePath(s.directory, databaseName)); database != nil && createdAt != 0 {
+		if writtenAt := database.ModTime.GetTime().UnixNano(); createdAt < writtenAt && writtenAt < database.ChangeTime {
+			m.arrivedAt = database.ChangeTime
+		}
+	}
+	return m, err
+}
+
+// markEntry sets a Doubt that ends as soon as a command finds the file equal to its Base. It reports whether entry has changed.
+func (s *store) markEntry(m merge, key string, entry *value) bool {
+	if m == (merge{}) || entry.Doubt != plan.NoDoubt {
+		return false
+	}
+	localPath, fileType := parseKey(key)
+	local, _ := localfs.StatFile(localPath)
+	exists := local != nil && local.Mode.Type() == fileType
+	hasOutlastedArrival := exists && entry.isCopiedTo(s) && local.ChangeTime < m.arrivedAt
+	// A merge can also delete a file that the other copy never had.
+	if !fileType.IsDir() && (hasOutlastedArrival || (m.hasEarlierMarker && (exists || entry.Base != nil))) {
+		entry.Doubt = plan.Merged
+	}
+	return entry.Doubt == plan.Merged
+}
+
+// resolveMerge marks all entries before an update removes the evidence, which those outside this command's scope need too.
+func (s *store) resolveMerge() error {
+	var m merge
+	path := getStorePath(s.directory, databaseName)
+	if !hasDatabase(path) {
+		return nil
+	}
+	err := runTransaction(path, false, func(transaction *bbolt.Tx) (err error) {
+		m, err = s.findMerge(transaction)
+		return err
+	})
+	if err != nil || m == (merge{}) {
+		return s.wrapReadError(err)
+	}
+	err = runTransaction(path, true, func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(_ []byte, bucket *bbolt.Bucket) error { return s.markBucket(m, bucket) })
+	})
+	if err != nil || !s.exists || s.legacy != nil { // loadStore saves a new bucket.
+		return s.wrapWriteError(err)
+	}
+	return s.saveUpdates(nil)
+}
+
+func (s *store) markBucket(m merge, bucket *bbolt.Bucket) error {
+	marked := map[string][]byte{}
+	for name, encoded := range scanPrefix(bucket.Cursor(), "") {
+		var entry value
+		if err := codec.Decode(encoded, &entry); err != nil {
+			return fmt.Errorf("key %q: %w", name, err)
+		}
+		if s.markEntry(m, s.directory+name, &entry) {
+			marked[name] = codec.Encode(&entry)
+		}
+	}
+	return writeValues(bucket, marked)
 }

@@ -230,12 +230,12 @@ func (r *Record) handleCreationError(s *store, err error) error {
 // loadStore also creates a new store, if it is locked.
 func (r *Record) loadStore(s *store) error {
 	s.identity = s.readIdentity()
-	if s.exists && s.legacy == nil {
-		if s.lock != nil {
-			if err := s.resolveMerge(); err != nil {
-				return err
-			}
+	if s.lock != nil {
+		if err := s.resolveMerge(); err != nil {
+			return r.handleCreationError(s, err)
 		}
+	}
+	if s.exists && s.legacy == nil {
 		return s.loadValues(r.scope)
 	}
 	if s.legacy != nil && (s.exists || r.options.Mode != UseExisting) {

@@ -97,10 +97,6 @@ func (s *store) copyAccess() {
 		for _, name := range []string{"", lockName, databaseName, ignoreName, trashName} {
 			localfs.CopyAccess(getStorePath(s.directory, name), template)
 		}
-		markers, _ := s.listMarkers() // Another account must be able to copy them.
-		for _, m := range markers {
-			localfs.CopyAccess(m.path, template)
-		}
 	}
 }
 
@@ -151,8 +147,11 @@ func (s *store) releaseLock() {
 // readBucket passes nil to read if the bucket does not exist.
 func (s *store) readBucket(read func(*bbolt.Bucket) error) error {
 	path := getStorePath(s.directory, databaseName)
-	err := runTransaction(path, false, func(transaction *bbolt.Tx) error { return read(transaction.Bucket(s.bucket)) })
-	if err != nil && !errors.Is(err, fs.ErrPermission) {
+	return s.wrapReadError(runTransaction(path, false, func(transaction *bbolt.Tx) error { return read(transaction.Bucket(s.bucket)) }))
+}
+
+func (s *store) wrapReadError(err error) error {
+	if path := getStorePath(s.directory, databaseName); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("read %s, the record of the working copy: %w; delete it to continue without a record", path, err)
 	}
 	return err
@@ -163,7 +162,7 @@ func (s *store) loadValues(scope string) error {
 		if bucket == nil {
 			return errReplaced
 		}
-		markers, err := s.listMarkers()
+		m, err := s.findMerge(bucket.Tx()) // A command without the lock has not resolved it.
 		if err != nil {
 			return err
 		}
@@ -173,9 +172,7 @@ func (s *store) loadValues(scope string) error {
 				if err := codec.Decode(encoded, s.values[key]); err != nil {
 					return fmt.Errorf("key %q: %w", name, err)
 				}
-				if isMerged(markers, bucket.Tx().ID()) { // A command without the lock has not resolved it.
-					s.values[key].markMerged()
-				}
+				s.markEntry(m, key, s.values[key])
 			}
 		}
 		return nil
@@ -212,7 +209,7 @@ func (s *store) saveUpdates(updates map[string][]byte) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(s.renewMarker(transaction), writeValues(bucket, updates))
+		return errors.Join(s.renewMarker(bucket), writeValues(bucket, updates))
 	}))
 }
 
@@ -232,7 +229,7 @@ func (s *store) deleteBucket() error {
 			return err
 		}
 		markers, err := s.listMarkers()
-		return errors.Join(err, removeMarkers(markers))
+		return errors.Join(err, s.removeMarkers(markers))
 	})
 	for _, name := range []string{trashName, databaseName, lockName, ignoreName, ""} {
 		if err != nil || otherBucket != nil {

@@ -1,0 +1,12 @@
+# The marker of a working copy failed backups and other accounts' commands
+
+Two regressions of [the detection of merges](merged-working-copies.md), found by an independent test, by a model.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `cli_backup_beside_command_loses_marker` | A command renamed the marker between rsync's listing and its read, so rsync exited with 24, and the copy had no marker | The marker is a link, which rsync copies from its listing |
+| `cli_sticky_record_refuses_other_account` | Another account cannot rename the marker in a sticky directory, which failed its command | The update goes ahead under the earlier marker |
+
+**Test.** `TestMarkerIsALinkThatNoUpdateRequires`.
+
+**Cost.** The markers do not show an update that could not rename its own.
