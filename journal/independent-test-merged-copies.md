@@ -30,10 +30,10 @@ Commit 9995b153. Each find repeated at least twice, and passed its control.
 
 Seen, without a script:
 
-- After a merge, a command on one subdirectory leaves the doubt on all others, so an edit that is made there afterwards is a false conflict.
+- After a merge, a command on one subdirectory leaves the doubt on all others, so an edit that is made there afterwards is a false conflict. Fixed since: `merged-then-fetched`.
 - Recovering files from a backup with `cp -an` counts as a merge, so each pending edit is a conflict.
 - After a killed `put -r` of this release, a `get -r` of ddfcc8e turns the files that were never stored into conflicts.
-- Without a free inode, a working copy of ddfcc8e refuses `put -r`, because it cannot get its first marker.
+- Without a free inode, a working copy of ddfcc8e refuses `put -r`, because it cannot get its first marker. [Fixed since](bugs/marker-refused-backups.md).
 
 By reading:
 

@@ -41,13 +41,7 @@ func testEditBeforeTheFetchOfAMergedCopyIsAConflict(f *treeFixture) {
 func testEditAfterTheFetchOfAMergedCopyIsAConflict(f *treeFixture) {
 	merged := f.mergeCopies(time.Now().Add(time.Hour))
 	// The first command resolves the merge, and has the file outside its scope.
-	merged.writeFiles("new", "other")
-	_, err := Put(f.Context(), f.allocation, merged.directory+"/other", "tree/other", PutOptions{
-		Options:   Options{Progress: f.makeOptions(plan.Policy{}, nil).Progress},
-		BeginFile: func(io.Reader, bool) func() { return func() {} },
-		BeginTree: f.Context, StartedAt: time.Now(),
-	})
-	require.NoError(f, err)
+	merged.putOtherFile()
 	for range 2 {
 		require.Equal(f, 1, merged.transferTree(plan.Policy{IsUpload: true}, nil))
 		f.requireStored("scene", "colleague's")
@@ -65,7 +59,7 @@ func testMergeDoubtsNoEditAfterTheNextCommand(f *treeFixture) {
 	copied := f.copyTo(f.TempDir())
 	f.writeFiles("first edit", "scene")
 	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, nil))
-	require.Zero(f, f.copyTo(copied.directory).transferTree(plan.Policy{}, nil))
+	f.copyTo(copied.directory).putOtherFile()
 	copied.writeFiles("second edit", "scene")
 	require.Zero(f, copied.transferTree(plan.Policy{IsUpload: true}, nil))
 	f.requireStored("scene", "second edit")
@@ -163,4 +157,14 @@ func testMergeRestoresNoDeletedFile(f *treeFixture) {
 	require.Equal(f, 2, f.copyTo(copied.directory).transferTree(plan.Policy{IsUpload: true}, nil))
 	f.requireNotStored("dropped")
 	f.requireNotStored("draft")
+}
+
+func (f *treeFixture) putOtherFile() {
+	f.writeFiles("new", "other")
+	_, err := Put(f.Context(), f.allocation, f.directory+"/other", "tree/other", PutOptions{
+		Options:   Options{Progress: f.makeOptions(plan.Policy{}, nil).Progress},
+		BeginFile: func(io.Reader, bool) func() { return func() {} },
+		BeginTree: f.Context, StartedAt: time.Now(),
+	})
+	require.NoError(f, err)
 }

@@ -8,7 +8,7 @@ One copy had an edit of a file, and the other had fetched a colleague's save of 
 
 **Fix.** Two kinds of evidence make the next command doubt entries, also outside its own scope. A doubt ends when a command finds the file equal to its base.
 
-- Each update of the record renames a marker in `.ostraka`, so a merge in either direction leaves an earlier marker beside the latest database. All entries are then doubted. A database that precedes a marker was restored instead.
+- Each update of the record renames a marker in `.ostraka`, so a merge in either direction leaves an earlier marker beside the latest database. All entries that differ from their files are then doubted. A database that precedes a marker was restored instead.
 - A database that was written elsewhere has arrived in an older `.ostraka`. The files that have not changed since that arrival are then doubted.
 
 | Attempt | Result |

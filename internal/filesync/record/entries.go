@@ -101,6 +101,11 @@ func (r *Record) attachEntry(f *plan.File, key string) (exists bool) {
 	return entry != nil
 }
 
+// resemblesBase compares what a copy keeps.
+func (v *value) resemblesBase(local *plan.Local) bool {
+	return v.Base != nil && local.Size == v.Base.Local.Size && local.ModTime == v.Base.Local.ModTime
+}
+
 // isCopiedTo reports whether the entry was last updated in another DirectoryName than that of owner.
 func (v *value) isCopiedTo(owner *store) bool {
 	return len(v.parents) > 0 && v.parents[len(v.parents)-1] != owner.identity

@@ -73,7 +73,7 @@ func (r *Record) describesCopy(key string, entry *value) bool {
 	if r.statFile(f); f.Local == nil || f.Type.IsDir() {
 		return false
 	}
-	if base := entry.Base; base != nil && (f.Local.Size != base.Local.Size || f.Local.ModTime != base.Local.ModTime) {
+	if entry.Base != nil && !entry.resemblesBase(f.Local) {
 		entry.Doubt = plan.InBackup
 	}
 	entry.parents = nil

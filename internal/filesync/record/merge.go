@@ -112,6 +112,9 @@ func (s *store) markEntry(m merge, key string, entry *value) bool {
 	localPath, fileType := parseKey(key)
 	local, _ := localfs.StatFile(localPath)
 	exists := local != nil && local.Mode.Type() == fileType
+	if exists && entry.resemblesBase(local) {
+		return false // A later edit derives from this Base, also if no command sees the file before.
+	}
 	hasOutlastedArrival := exists && entry.isCopiedTo(s) && local.ChangeTime < m.arrivedAt
 	// A merge can also delete a file that the other copy never had.
 	if !fileType.IsDir() && (hasOutlastedArrival || (m.hasEarlierMarker && (exists || entry.Base != nil))) {
