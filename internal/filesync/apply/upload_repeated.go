@@ -62,7 +62,9 @@ func (u *Upload) prepareWrite(ctx context.Context, files ...*plan.File) (context
 
 // findDeletedCreations searches the log up to version for writes of the files whose creation the command repeats.
 // Such a file is absent now, so someone has deleted it. isComplete is false if that log is pruned.
-func (u *Upload) findDeletedCreations(ctx context.Context, files []*plan.File, version uint64) (deleted []*plan.File, isComplete bool, err error) {
+func (u *Upload) findDeletedCreations(
+	ctx context.Context, files []*plan.File, version uint64,
+) (deleted []*plan.File, isComplete bool, err error) {
 	creationBase, _, _ := u.findBaseVersions(files)
 	if version <= creationBase {
 		return nil, true, nil
