@@ -123,3 +123,7 @@ Another process exhausted the machine's memory for about two minutes. The inject
 
 `TestRandomFaults` once got `EIO` from an open on the mount that it was killing, whose log had no error. Linux's `fuse_dev_do_read` and `fuse_dev_do_write` give that error if their copy fails, as it can in a dying process.
 The test now treats it as `ECONNABORTED`, but only after the kill, and only if that mount has logged no error.
+
+## Timeouts of the controllers' tests
+
+Two tests that timed out with `-race` had [a cause in the product](bugs/slow-controller-write-restarted.md). One failure of a script about ETags fits [a new cluster's delayed version](bugs/small-file-etag.md).

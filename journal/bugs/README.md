@@ -412,7 +412,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [With four hung disks, a refusal took 8 s or more](refusal-beside-hung-disks.md)
 - [Killed appenders delayed the others by up to 16 s](dead-appenders-delay-others.md)
 - [`put -r` over a slow link failed beside another writer](forwarded-writes-expire-on-slow-link.md)
-- Open: [Requests fail on a link of 1 Mbit/s](open-requests-fail-on-very-slow-link.md)
+- Open: [Requests fail on a link of 1 or 2 Mbit/s](open-requests-fail-on-very-slow-link.md)
 - Open: [An append starves behind a mount's range saves](open-append-starves-behind-range-saves.md)
 - [The first detection of merged working copies missed four merges](merged-working-copy-gaps.md)
 - [The marker of a working copy failed backups and other accounts' commands](marker-refused-backups.md)

@@ -30,7 +30,7 @@ The rule does not help `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory
 ## Smaller writes
 
 The member charged each deleted key twice, for the log and the index, because one write deleted up to 4,096 keys. It now deletes in writes of 128 KiB, between which the store frees the log's copy, and charges each key once (`TestPassedMemberDeletesKeysInSmallWrites`).
-With 10,000 paths of 400 bytes and files of 6,000 bytes, `node_snapshot_deletions_fill_filesystem` showed the bug before, and now caught up in 3 of 3 runs, within 18 to 49 s, without a wait of the store. With files of 4,000 bytes, which the script now uses, it still stays behind.
+With 10,000 paths of 400 bytes and files of 6,000 bytes, `node_snapshot_deletions_fill_filesystem` showed the bug before, and now caught up in 3 of 3 runs, within 18 to 49 s, without a wait of the store. With files of 4,000 bytes it usually stays behind, with 8 to 10.3 MiB free, but it caught up in one run of CI. The script now uses 2,000 bytes, which left 5 to 7 MiB, and showed the bug in 3 of 3 runs.
 
 ## The last records of a deleted allocation
 

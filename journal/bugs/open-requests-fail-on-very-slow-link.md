@@ -1,4 +1,4 @@
-# Requests fail on a link of 1 Mbit/s
+# Requests fail on a link of 1 or 2 Mbit/s
 
 Status: partly fixed. Found by the recorded check, by a model: `record_put_fails_on_slow_link`.
 
@@ -15,4 +15,7 @@ The test is `TestStripeWaitsWhileAnyFragmentAdvances`. The cost: with four membe
 
 **Open.** In that last failure, starved connections had been closed. A repeated fragment shows no progress, or a failing node could prolong the wait forever.
 `put -r` and `get -r` of 40 files of 100 kB each failed one run at 1 Mbit/s, and passed one at 2 (`TestKnownBugRequestsFailWhileFewConnectionsUseTheLink`).
-The rule for stripes does not fit a coordinator, whose further ballots send new requests: the healthy members' progress would [postpone a refusal](refusal-beside-hung-disks.md) without a bound. The fix is to limit the bytes in flight by the measured rate.
+With 12 clients at once, each on its own link of 2 Mbit/s, `put -r` failed within 15 s in 7 of 24 runs. It did so in 7 before these fixes, and in 6 with the format 3 release.
+
+**Failed attempt.** A write also waited while any member that lacked its batch made progress. `put -r` still failed after 4 s in 5 of 12 runs at 1 and 2 Mbit/s, against 6 of 12.
+Probably the members that had answered filled the link with later batches. Counting those would [postpone the refusal](refusal-beside-hung-disks.md) without a quorum. The fix is to limit the bytes in flight by the measured rate.

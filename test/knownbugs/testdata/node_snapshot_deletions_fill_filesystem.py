@@ -53,7 +53,7 @@ with start_cluster() as cluster:
         cluster.wait_healthy()
         cluster.require_cli("allocation", "create", "film")
         put_files(cluster, "kept", get_parameter("KEPT_COUNT", 10), 100)
-        put_files(cluster, "deleted", get_parameter("FILE_COUNT", 10000), get_parameter("FILE_BYTES", 4000))
+        put_files(cluster, "deleted", get_parameter("FILE_COUNT", 10000), get_parameter("FILE_BYTES", 2000))
         cluster.wait_converged("film", 60)
         time.sleep(12)
         if not IS_CONTROL:
