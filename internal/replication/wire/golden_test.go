@@ -21,7 +21,7 @@ var shouldUpdate = flag.Bool("update", false, "rewrite the golden bytes of wire.
 
 // localFields are the suffixes of the paths of the fields that no message encodes.
 var localFields = []string{
-	"Accept.Rights.Author", "Read.AnswerEncoding",
+	"Accept.Rights.Author", "Accept.Rights.MayLackHistory", "Read.AnswerEncoding",
 	"Accept.Rights.IsUser", "Accept.Rights.OldestVersion", "AcceptReply.NeedsMember", "Query.OldestVersion", "FetchHistory.OldestVersion",
 	"Histories[].OldestVersion", "FetchFragmentsReply.Payload", "Fragments[].Payload", "Ranges[].IsCommitted", "Batch.IsTimeVerified",
 }
