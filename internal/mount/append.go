@@ -267,3 +267,11 @@ func (f *fileSystem) filterLostAppends(h *fileHandle, saveErr error, isSync bool
 	h.hasSyncedLoss = isSync
 	return syscall.EIO
 }
+
+// omitLostAppends is for the result of a lock or an unlock. The writes and syncs of the appender report that loss.
+func omitLostAppends(err error) error {
+	if errors.Is(err, errLostAppends) {
+		return nil
+	}
+	return err
+}

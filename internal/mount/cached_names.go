@@ -15,7 +15,7 @@ import (
 // withoutPages is the offset of an invalidation of only the attributes. That waits for no request.
 const withoutPages = -1
 
-// maxExactStats is the number of stats of cached names for which one thread gets a quorum read within cacheTimeout.
+// maxExactStats is the number of cached names whose stats by one thread get a quorum read within cacheTimeout.
 const maxExactStats = 16
 
 // cachedName is a file or a directory whose name the kernel was permitted to cache at a time.
@@ -51,7 +51,7 @@ func (n *node) hasCachedName() bool {
 // version. Only a thread that asks about many files, as ls does, gets those of a listing.
 func (f *fileSystem) confirmCachedName(ctx context.Context, n *node, threadID uint32) error {
 	var isNeeded, isLost bool
-	if f.runLocked(func() { isNeeded = n.hasCachedName() && n.isUnusedFile() }); !isNeeded || !f.threads.countExactStat(threadID, 1) {
+	if f.runLocked(func() { isNeeded = n.hasCachedName() && n.isUnusedFile() }); !isNeeded || !f.threads.countExactStat(threadID, n.id) {
 		return nil
 	}
 	if err := f.refreshNode(ctx, n, false); err != nil {
@@ -65,19 +65,22 @@ func (f *fileSystem) confirmCachedName(ctx context.Context, n *node, threadID ui
 	if !isLost {
 		return nil
 	}
-	// The kernel repeats the call only once.
-	f.threads.countExactStat(threadID, maxExactStats)
+	f.threads.updateThread(threadID, func(sender *thread) { sender.repeatedStat = reopening{refusedID: n.id} })
 	return errOutdatedNode
 }
 
-// countExactStat adds count to those of a thread, and reports whether they are within maxExactStats.
-func (t *threadTable) countExactStat(threadID uint32, count int) (isPermitted bool) {
+// countExactStat reports whether nodeID is among the first maxExactStats of a thread. The kernel repeats a refused call only once,
+// so the node that the repetition has just looked up is not.
+func (t *threadTable) countExactStat(threadID uint32, nodeID uint64) (isPermitted bool) {
 	t.updateThread(threadID, func(sender *thread) {
 		if time.Since(sender.firstStatAt) > cacheTimeout {
-			sender.firstStatAt, sender.statCount = time.Now(), 0
+			sender.firstStatAt, sender.statNodeIDs = time.Now(), nil
 		}
-		sender.statCount += count
-		isPermitted = sender.statCount <= maxExactStats
+		if len(sender.statNodeIDs) < maxExactStats && !slices.Contains(sender.statNodeIDs, nodeID) {
+			sender.statNodeIDs = append(sender.statNodeIDs, nodeID)
+		}
+		isPermitted = slices.Contains(sender.statNodeIDs, nodeID) && sender.repeatedStat.lookedUpID != nodeID
+		sender.repeatedStat = reopening{}
 	})
 	return isPermitted
 }

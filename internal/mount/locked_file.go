@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -28,7 +29,7 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	var failure error
 	if f.runLocked(func() {
 		parent, name, created, isNeeded = n.parent, n.name, n.entry, n.isUnpublished() && n.edit != nil && !n.isUnlinked
-		if failure = n.failure; n.edit != nil && n.edit.isFenced {
+		if failure = omitLostAppends(n.failure); n.edit != nil && n.edit.isFenced {
 			failure = engine.ErrLockLost
 		}
 	}); !isNeeded || failure != nil {
@@ -51,6 +52,9 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	defer f.mutex.Unlock()
 	if isTaken {
 		n.volume.shownIDs[created.fileID] = shownID{n.entry.fileID, n}
+	}
+	if isTaken && created.size > 0 {
+		n.setAdoptedVersion(&created)
 	}
 	n.entry, n.hasOutdatedPages = created, isTaken
 	for _, h := range n.handles {
@@ -115,7 +119,26 @@ func (f *fileSystem) collectGuardedMappings(n *node, l *ownedLock) {
 		}
 	})
 	for mapped := range nodes {
-		f.invalidatePages(mapped)
+		f.collectUnlessLocked(mapped, l)
+	}
+}
+
+// collectUnlessLocked leaves another file that the holder of l has locked to that lock's release. Its thread may be asking for the size.
+func (f *fileSystem) collectUnlessLocked(n *node, l *ownedLock) {
+	n.refreshMutex.Lock()
+	defer n.refreshMutex.Unlock()
+	var isLocked bool
+	f.runLocked(func() {
+		for _, other := range n.volume.locks {
+			_, isHeld := other.GetCondition()
+			isOtherFile := other.key.fileID == n.entry.fileID && other.key.fileID != l.key.fileID
+			// The release of a shared lock collects nothing.
+			mayNeedSize := other.wasExclusive || time.Since(n.shrunkAt) < cacheTimeout
+			isLocked = isLocked || isHeld && isOtherFile && mayNeedSize && l.holder.isCaller(other.holder.opener)
+		}
+	})
+	if !isLocked {
+		f.invalidatePages(n)
 	}
 }
 

@@ -319,7 +319,7 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 				continue
 			}
 		}
-		saveErr := f.saveFile(ctx, saved, nil, nil)
+		saveErr := omitLostAppends(f.saveFile(ctx, saved, nil, nil))
 		if saveErr == nil && slices.Contains(locked, saved) {
 			f.runLocked(func() { saveErr = l.findEarlierConflict(saved) })
 		}

@@ -26,7 +26,10 @@ const maxNameLength = 255
 
 // Lookup lets the kernel cache only the names of directories. It reads no content, because the kernel holds the directory's lock.
 func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	defer f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopening.recordLookup(out.NodeId) })
+	defer f.threads.updateThread(header.Pid, func(sender *thread) {
+		sender.reopening.recordLookup(out.NodeId)
+		sender.repeatedStat.recordLookup(out.NodeId)
+	})
 	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
 		if parent.volume == nil && parent.parent != nil {
 			return f.lookUpSnapshot(ctx, parent, name, out)

@@ -69,9 +69,10 @@ type thread struct {
 	refusedOpcode uint32
 	// callCount is the number of requests that cannot be a part of a write.
 	callCount uint64
-	// statCount is the number of stats of cached names since firstStatAt.
-	statCount   int
-	firstStatAt time.Time
+	// statNodeIDs are the cached names that have had an exact stat since firstStatAt.
+	statNodeIDs  []uint64
+	repeatedStat reopening
+	firstStatAt  time.Time
 	// lineage is set in the first thread of a process, which then had lineageInstance.
 	lineage         []relative
 	lineageInstance uint64

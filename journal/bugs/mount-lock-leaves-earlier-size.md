@@ -8,7 +8,9 @@ Found by an independent test of the mount, by a model.
 
 **Fix.** If the file has grown, the lock stores its last byte in the kernel's cache, which sets the size at once (internal/mount/kernel_size.go). No notification lowers a size, so the invalidations are avoided too: concurrent locks share one, and a node that has adopted a version has no cached attributes that another lock would have to expire.
 
-**Left.** After a save that shortens the file, an invalidation by another process's write or open can still overtake the holder's first request for the size. It would then see zeros up to the earlier end. That was not seen.
+A second independent test, by a model, found two gaps. A lock that took over another mount's new file set no size (`mount_lock_on_file_created_twice_erases_record`). And the new [collection of mappings at an unlock](mount-unlock-skips-other-mapping.md) invalidated files that other threads had just locked, so a write followed a gap of zeros (`mount_locked_write_at_stale_end_follows_truncation`). It now leaves those to their own locks.
+
+**Left.** After a save that shortens the file, an invalidation by another process's write or open can still overtake the holder's first request for the size. It would then see zeros up to the earlier end, or write behind them. That was not seen, and needs a process that ignores the lock. An `fstat` by the mount itself would set the size, but a mount that is killed during its own request can never exit.
 
 **Test.** `TestLocks/LocksGiveCurrentSize` and `LockSetsSizeWithoutStat`, which failed before.
 

@@ -6,7 +6,7 @@ Found by reading, by a model, and then reproduced.
 
 **Cause.** A failed upload marked the whole edit as incomplete, although its bytes were still there. Appends with an unknown outcome left an error that never ended.
 
-**Fix.** A failed upload refuses only that append, and no mapped write; the save repeats it. One `fsync` of each descriptor reports uncertain appends, as in Linux.
+**Fix.** A failed upload refuses only that append, and no mapped write; the save repeats it. One `fsync` of each descriptor reports uncertain appends, as in Linux. Locks do not report them; at first they did, for good (`mount_log_cannot_be_locked_after_outage`).
 
 **Test.** `TestAppendsLeaveNoSilentGap/OpenFilesOutlastOutage`, which failed before.
 

@@ -277,4 +277,6 @@ func testStatAfterListing(t *testing.T, f *fixture) {
 		script := fmt.Sprintf("name=%s; ls -l >/dev/null; (cd %s; %s); stat -c %%s $name", name, f.second.directory, change)
 		require.Equal(t, "6\n", f.first.requireScript(script), name)
 	}
+	script := fmt.Sprintf("ls >/dev/null; (cd %s; for name in *; do printf x >$name; done); stat --printf %%s *", f.second.directory)
+	require.Equal(t, "111", f.first.requireScript(script))
 }

@@ -142,6 +142,14 @@ func testLocksGiveCurrentSize(t *testing.T, f *fixture) {
 			for round := range roundCount {
 				expected := int64(100 + round%2*100)
 				writer, reader := writers[index], readers[index]
+				// An unlock collects the mappings of the files that were opened under its lock.
+				if index%2 == 1 {
+					reopened, err := os.OpenFile(reader.Name(), os.O_RDWR, 0)
+					if err != nil {
+						return err
+					}
+					_, reader, readers[index] = reader.Close(), reopened, reopened
+				}
 				err := cmp.Or(writer.Truncate(expected), writer.Sync(), lockFile(reader, unix.LOCK_EX))
 				size, seekErr := reader.Seek(0, io.SeekEnd)
 				if err = cmp.Or(err, seekErr, lockFile(reader, unix.LOCK_UN)); err != nil || size != expected {
@@ -151,7 +159,11 @@ func testLocksGiveCurrentSize(t *testing.T, f *fixture) {
 			return nil
 		})
 	}
-	require.NoError(t, calls.Wait())
+	err := calls.Wait()
+	for _, reader := range readers {
+		err = cmp.Or(err, reader.Close())
+	}
+	require.NoError(t, err)
 }
 
 // testLockSetsSizeWithoutStat writes through a mapping, whose pages the kernel clips at its size without a request.
@@ -164,6 +176,13 @@ func testLockSetsSizeWithoutStat(t *testing.T, f *fixture) {
 	copy(mapping[6:], "AA")
 	require.NoError(t, lockFile(file, unix.LOCK_UN))
 	f.RequireFile("file", []byte("111122AA"))
+
+	created := f.first.openFile("new", os.O_RDWR|os.O_CREATE)
+	f.second.writeFile("new", "theirs")
+	require.NoError(t, lockFile(created, unix.LOCK_EX))
+	readCount, err := unix.Sendfile(int(openFIFO(t).Fd()), int(created.Fd()), new(int64), 100)
+	require.NoError(t, err)
+	require.Equal(t, len("theirs"), readCount)
 }
 
 // mapInChild makes the kernel send each mapped write to name through the handle of another process. Each command then runs in that.

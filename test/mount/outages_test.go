@@ -73,6 +73,7 @@ func testOpenFilesOutlastOutage(t *testing.T, f *fixture, nodes []string) {
 		require.NoError(t, err)
 		require.True(t, bytes.HasSuffix(stored, []byte("later")), name)
 	}
+	retryWhileUnavailable(t, func() error { return lockFile(synced, unix.LOCK_EX) })
 	retryWhileUnavailable(t, mapped.Sync)
 	f.RequireFile("mapped", []byte(content))
 }
