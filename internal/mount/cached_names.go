@@ -57,14 +57,14 @@ func (f *fileSystem) confirmCachedName(ctx context.Context, n *node, threadID ui
 	if err := f.refreshNode(ctx, n, false); err != nil {
 		return err
 	}
-	f.runLocked(func() {
-		if isLost = !n.isAttached() && n.isUnusedFile(); isLost {
-			n.cachedAt = time.Time{}
-		}
-	})
-	if !isLost {
+	if f.runLocked(func() { isLost = !n.isAttached() && n.isUnusedFile() }); !isLost {
 		return nil
 	}
+	// The kernel repeats no fstat of a descriptor with O_PATH.
+	if isCurrent, err := f.refreshUnnamedFile(ctx, n); isCurrent || err != nil {
+		return err
+	}
+	f.runLocked(func() { n.cachedAt = time.Time{} })
 	f.threads.updateThread(threadID, func(sender *thread) { sender.repeatedStat = reopening{refusedID: n.id} })
 	return errOutdatedNode
 }

@@ -43,6 +43,8 @@ type fileSystem struct {
 	spool     content.SpoolSpace
 	threads   threadTable
 	metrics   metrics
+	// releases has those that continue after their request.
+	releases sync.WaitGroup
 	// lockRecords lets the next mount of the directory fence the holders of this one's locks.
 	lockRecords lockRecords
 	// isUsedBySamba stops the kernel from caching the names of files. Samba opens a file with O_PATH, and then again through

@@ -232,8 +232,27 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 	})
 }
 
+// Release does not wait for the end of a lock. That may need the kernel to write pages, and releases could take all of its
+// maxBackgroundRequests from those writes.
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	f.releaseHandle(in.Fh)
+	id, h, hasLock := in.Fh, f.getHandle(in.Fh), false
+	f.runLocked(func() {
+		for _, l := range h.node.volume.locks {
+			hasLock = hasLock || l.handle == h
+		}
+		// The kernel may forget the inode once it has the reply.
+		if hasLock {
+			h.kernelNode.lookupCount++
+		}
+	})
+	if !hasLock {
+		f.releaseHandle(id)
+		return
+	}
+	f.releases.Go(func() {
+		defer f.Forget(h.kernelNode.id, 1)
+		f.releaseHandle(id)
+	})
 }
 
 // releaseHandle saves what no close has saved, once the file has no writable handle.

@@ -52,6 +52,7 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 	go func() {
 		defer close(isUnmounted)
 		f.server.Serve()
+		f.releases.Wait()
 	}()
 	watch := f.watchUnmount()
 	defer func() { _ = watch.events.Close() }() // Nothing was written, and it may be nil.

@@ -18,6 +18,7 @@ With several processes on a mount, one's unlock also moved another's write to th
 These are single runs on a loaded machine.
 
 **Left.** If another process updates the file between a holder's lock and its first write, that write conflicts (`TestKnownBugDisjointLockedRangesConflict`). The mount no longer has the version that the holder has read, so it cannot compare the range.
+A lock does not advance the base of a descriptor with `O_WRONLY`, so those conflict too (`mount_write_only_disjoint_ranges_conflict`). Exempting a write within its exclusive range is untried.
 
 **Test.** `TestLocks/DisjointRanges` and `UnlockReportsSharedConflict`, which failed before, and `RebaseHidesNoConflict`.
 

@@ -277,6 +277,12 @@ func testStatAfterListing(t *testing.T, f *fixture) {
 		script := fmt.Sprintf("name=%s; ls -l >/dev/null; (cd %s; %s); stat -c %%s $name", name, f.second.directory, change)
 		require.Equal(t, "6\n", f.first.requireScript(script), name)
 	}
-	script := fmt.Sprintf("ls >/dev/null; (cd %s; for name in *; do printf x >$name; done); stat --printf %%s *", f.second.directory)
+	script := fmt.Sprintf("set *; (cd %s; for name; do printf x >$name; done); stat --printf %%s $@", f.second.directory)
 	require.Equal(t, "111", f.first.requireScript(script))
+
+	f.first.listNames(".")
+	f.second.writeFile("overwritten", "in place")
+	info, err := f.first.openFile("overwritten", unix.O_PATH).Stat()
+	require.NoError(t, err)
+	require.EqualValues(t, len("in place"), info.Size())
 }

@@ -113,4 +113,9 @@ func TestKnownBugDisjointLockedRangesConflict(t *testing.T) {
 	require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 2), unix.ESTALE, "the bug is fixed: remove the known issue")
 	f.RequireFile("file", []byte("..bb.."))
 	require.Equal(t, []string{"aabb.."}, f.second.readConflictCopies())
+
+	writeOnly := f.first.openFile("tiles", os.O_WRONLY|os.O_CREATE)
+	require.NoError(t, writeLockedRange(writeOnly, "aa", 0))
+	require.NoError(t, writeLockedRange(f.second.openFile("tiles", os.O_WRONLY), "bb", 2))
+	require.ErrorIs(t, writeLockedRange(writeOnly, "cc", 4), unix.ESTALE, "the bug is fixed: remove the known issue")
 }
