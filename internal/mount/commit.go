@@ -187,7 +187,7 @@ func (f *fileSystem) applySave(n *node, result *history.Result, prepared *conten
 	if e.isAppend {
 		n.entry.appendBase = previous.appendBase
 		n.volume.bases.recordAppend(n.getPath(), e.saver, &previous, n.entry.stamp)
-	} else {
+	} else if !e.hasUnseenChanges {
 		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, &n.entry)
 		if e.isRedirected {
 			n.volume.bases.recordRedirection(n.getPath(), e.saver)

@@ -28,6 +28,8 @@ type lockedRanges struct {
 	ranges            []content.Range
 	byteCount         int64
 	hasUnlockedChange bool
+	// hasUnseenChanges means that a save, and no lock, has moved the edit. Its writers get no base from that save.
+	hasUnseenChanges bool
 }
 
 // recordLockedRange follows change through h. A mapping writes whole pages, so it never qualifies. The caller holds the mutex.
@@ -134,6 +136,7 @@ func (f *fileSystem) commitLockedEdit(ctx context.Context, n *node) error {
 			}
 			return cmp.Or(err, commitErr)
 		}
+		f.runLocked(func() { n.edit.hasUnseenChanges = true })
 		go func() { _ = f.updateKernel(f.lifetime, n, false) }() // The next lock repeats it after a failure.
 	}
 }

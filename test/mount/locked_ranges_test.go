@@ -60,6 +60,15 @@ func testRebaseHidesNoConflict(t *testing.T, f *fixture) {
 		require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 0), syscall.ESTALE, name)
 		f.RequireFile(name, []byte(overlap.theirContent))
 	}
+
+	f.PutFile("document", []byte("...."))
+	ours := f.first.openFile("document", os.O_RDWR)
+	require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
+	writeTextAt(t, ours, "aa", 0)
+	f.second.writeFile("document", "..bb")
+	require.NoError(t, lockRange(ours, unix.F_UNLCK, 0, 2))
+	require.ErrorIs(t, saveInPlace(f.first.getPath("document"), "aa.."), syscall.ESTALE)
+	f.RequireFile("document", []byte("aabb"))
 }
 
 func testUnlockReportsSharedConflict(t *testing.T, f *fixture) {
