@@ -39,3 +39,12 @@ func TestLateRefusalOfAnUndatedWriteLeavesItsTime(t *testing.T) {
 	b.requireCommit()
 	b.requireRequestCounts(1, 2, 0)
 }
+
+// The reply to a probe has no KnownVersion.
+func TestHomeMayRefuseTheVersionAfterAProbe(t *testing.T) {
+	b := newTestbed(t)
+	b.router.config.GetClusterVersion = func() wire.Version { return 3 }
+	b.gateways[0].clock = wire.ClockReading{ClockID: 7, Elapsed: time.Hour}
+	b.requireCommit()
+	require.True(t, b.getRequest(0, 0).MayRefuseVersion)
+}

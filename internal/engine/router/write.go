@@ -203,7 +203,8 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 		w.recordKnownVersion()
 		w.handleResult(home, ended.Result, now)
 	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
-		w.isVersionRefused, w.refusingHome = true, home
+		// The reply to a probe has no known version. A home's own errClockUnknown arrives as ErrVersionBehind, with one.
+		w.isVersionRefused, w.refusingHome = w.isVersionRefused || !errors.Is(err, errClockUnknown), home
 		w.retryWrite(now)
 	case errors.Is(err, errBypassed):
 		w.firstBypassAt = cmp.Or(w.firstBypassAt, now)
