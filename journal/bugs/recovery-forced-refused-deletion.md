@@ -27,7 +27,13 @@ Beside a low member, one that has not reported its space in the term now counts 
 **An idle ballot.** That tester also noted that disks can fill while a gateway keeps its ballot, with the same effect. After a second without a decision, an operation on a prefix or with over 64 changes now takes a new ballot, whose replies report the space.
 That costs it one round. A further case of the first test, and the mutant `idle-term-trusts-its-space`, cover it.
 
-**Limits.** The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled within the last second.
+**Many small deletions at an idle ballot.** A later independent test, by a model, sent one `DeleteObjects` of 1,000 keys to an idle gateway (`core_idle_gateway_delete_objects_blocks_nodes`). Each key is an operation with one change, so none took a new ballot, and their shared batches blocked the four stores.
+After an idle second, an operation without inline data that is not the first now waits for the next decision, whose replies report the space. That costs such a burst one round.
+Letting 64 changes precede that decision was tried first, and the script still failed in 3 of 4 runs.
+That decision may lack the reply of a full member, so it also ends the earlier reports of the members that have not accepted it. Both rules only delay messages.
+The tests are in `internal/replication/coordinator/low_space_test.go`, with the mutants `idle-term-judges-each-operation-alone` and `space-report-outlasts-a-pause`.
+
+**Limits.** The first operation after a pause goes to all members if it has up to 64 changes, whatever their size, and so do saves with inline data. The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled within the last second.
 If some low members accept the batch and others refuse it, the outcome is unknown, and a recovery keeps it if six have it.
 
 ## Why a large deletion can still be refused

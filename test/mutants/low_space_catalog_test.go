@@ -11,6 +11,12 @@ var _ = registerMutants([]mutant{
 		{"replication/coordinator/low_space.go", " | cluster.AllSlots&^t.knownSpace", ""},
 	}},
 	{"idle-term-trusts-its-space", refusedDeletionTest, []edit{{chainFile, " || t.needsSpaceReports(s)", ""}}},
+	{"idle-term-judges-each-operation-alone", "internal/replication/coordinator.TestIdleTermSendsOneDeletionBeforeItsFirstDecision", []edit{
+		{"replication/coordinator/low_space.go", "t.hasWriteSinceDecision && ", "false && "},
+	}},
+	{"space-report-outlasts-a-pause", "internal/replication/coordinator.TestLateMemberCountsAsFullAfterAPause", []edit{
+		{chainFile, "t.expireSpaceReports(c.now, last.batch.Version)", ""},
+	}},
 	{"unreachable-members-delay-the-refusal", refusedDeletionTest, []edit{
 		{"replication/coordinator/refusals.go", "entry.mayNotFit && refusers != 0", "false"},
 	}},

@@ -219,6 +219,7 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 		case packing.tryAddOperation(s):
 			writes = append(writes, s)
 			byteCount += s.byteCount
+			t.hasWriteSinceDecision = true
 		case packing.isPathOverloaded(s) && !s.MayBeApplied():
 			c.failSubmission(s, wire.ErrOverloaded)
 		default:
@@ -263,8 +264,9 @@ func (c *Coordinator) decideBatches(t *term) {
 	if c.now-max(undecided[0].createdAt, t.decidedAt) > max(stallProbeInterval, 2*t.decisionTime) {
 		c.announceLateDecision(t, last.batch.GetHead())
 	}
+	t.expireSpaceReports(c.now, last.batch.Version)
 	t.decided = last.batch.GetHead()
-	t.decidedAt = c.now
+	t.decidedAt, t.hasWriteSinceDecision = c.now, false
 	t.evidence.recordDecision(c.now, t.decided.Version)
 	t.recordDecisionTime(c.now - last.createdAt)
 	c.ObserveVersion(t.decided.Version)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // A member cannot refuse a batch that a recovery keeps, even if storing it blocks the member's store. So while each quorum needs
@@ -13,6 +14,7 @@ import (
 
 const (
 	// After spaceReportLifetime without a decision, an operation on a prefix or with over maxSmallChangeCount changes takes a new ballot.
+	// A smaller one without inline data waits for the next decision, unless it is the first.
 	spaceReportLifetime = time.Second
 	maxSmallChangeCount = 64
 )
@@ -33,12 +35,22 @@ func (t *term) getPossiblyFull() cluster.SlotSet {
 // isRefusable reports whether a member refuses s if its records do not fit.
 func (s *Submission) isRefusable() bool { return !s.Operation.MayUseWholeReserve() }
 
-// needsSpaceReports reports whether s may have large records, and the members' disks may have filled since their last replies.
+// needsSpaceReports reports whether s and the operations before it may have large records,
+// and the members' disks may have filled since their last replies.
 func (t *term) needsSpaceReports(s *Submission) bool {
 	if t.decidedAt == 0 || s.submittedAt-t.decidedAt <= spaceReportLifetime {
 		return false
 	}
-	return (len(s.Operation.Changes) > maxSmallChangeCount || estimateCost(&s.Operation) == prefixCost) && s.isRefusable()
+	isLarge := len(s.Operation.Changes) > maxSmallChangeCount || estimateCost(&s.Operation) == prefixCost
+	mayBeInBurst := t.hasWriteSinceDecision && wire.CountBytes(s.Payloads) == 0
+	return (isLarge || mayBeInBurst) && s.isRefusable()
+}
+
+// expireSpaceReports precedes the decision of version at now. After a pause, a member that has not accepted it may have filled.
+func (t *term) expireSpaceReports(now time.Duration, version uint64) {
+	if t.decidedAt != 0 && now-t.decidedAt > spaceReportLifetime {
+		t.knownSpace &= t.getAcceptors(version)
+	}
 }
 
 // updateWithheld sets t.withheld to the members with space, while they and the acceptors of a refusable batch are no write quorum.

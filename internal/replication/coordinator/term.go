@@ -28,8 +28,10 @@ type term struct {
 	fenced, restarted cluster.SlotSet
 	// lowSpace members take no new data. Those in inReserve take no spread save either.
 	lowSpace, inReserve cluster.SlotSet
-	// knownSpace members have reported their space in this term.
+	// knownSpace members have reported their space in this term, and since its last pause.
 	knownSpace cluster.SlotSet
+	// hasWriteSinceDecision means that a batch has taken an operation after decidedAt.
+	hasWriteSinceDecision bool
 	// withheld members get no Accept yet: see low_space.go.
 	withheld cluster.SlotSet
 	// isBacklogged is set if any reply to Prepare was.
