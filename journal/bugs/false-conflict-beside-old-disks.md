@@ -23,3 +23,4 @@ A member of wire version 3 does not send it, and so counts as restarted for a co
 The simulator no longer excuses any false conflict, and `test/model/conflicts` has two old disks instead of one.
 
 **Cost.** One integer in a reply log. A real conflict is reported as "unavailable" if the write began while the other had exactly five certificates, or six or seven acceptances, beside members that restarted since or run the earlier release. A coordinator of that release keeps its own rule.
+A lagging member that has had no batch since it loaded its replica [counts as restarted too](open-member-without-a-batch-counts-as-restarted.md).

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
@@ -58,6 +59,19 @@ func TestFormat3PrunesARenameOnceEightMembersAreComplete(t *testing.T) {
 	f.requireFragmentCount(time.Minute, 2)
 	f.RestartNodes(8)
 	f.requireFragmentCount(5*time.Minute, 1)
+}
+
+func TestKnownBugRenameStopsPrunesOfASpreadAllocationInFormat3(t *testing.T) {
+	f := spreadAllocation(t, newFormat3Fixture(t), spreadUploadTimeout)
+	f.overwriteFile("draft", 2)
+	f.requireFragmentCount(time.Minute, 1)
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+	f.overwriteFile("other", 2)
+	f.Clock.Advance(5 * time.Minute)
+	require.Equal(t, 3, f.countKeys(1, kv.SpaceFragment), "the bug no longer shows")
+	f.ClusterVersions = nil
+	f.requireFragmentCount(5*time.Minute, 2)
+	t.Skip("known bug: before cluster version 4, a spread allocation is not pruned after a rename")
 }
 
 func TestRenameThatOvertakesAPruneOfFormat3ReleasesNoEarlierVersion(t *testing.T) {

@@ -24,7 +24,11 @@ type spreadFixture struct {
 }
 
 func newSpreadFixture(t *testing.T, uploadTimeout time.Duration) *spreadFixture {
-	f := &spreadFixture{fixture: newFixture(t, time.Second), nextCounter: 1}
+	return spreadAllocation(t, newFixture(t, time.Second), uploadTimeout)
+}
+
+func spreadAllocation(t *testing.T, base *fixture, uploadTimeout time.Duration) *spreadFixture {
+	f := &spreadFixture{fixture: base, nextCounter: 1}
 	f.data = f.NewClient(f.CreateAllocation())
 	f.Collection = gc.Options{
 		Timeouts:           gc.Timeouts{Upload: uploadTimeout},
