@@ -35,5 +35,5 @@ func TestBaseReadFindsConflictOnceEachMemberHasABatch(t *testing.T) {
 
 func TestKnownBugMemberWithoutABatchCountsAsRestarted(t *testing.T) {
 	require.Equal(t, history.StatusBaseUncertain, submitOverlappingPut(newScenario(t), lastSeven), "the bug no longer shows")
-	t.Skip("known bug: a write gets \"unavailable\" instead of a conflict beside members that have had no batch since they loaded their replicas")
+	t.Skip("known bug: a write gets \"unavailable\" instead of a conflict beside members that have had no batch since their load")
 }
