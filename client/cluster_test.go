@@ -17,6 +17,7 @@ func TestCluster(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"RoundTrip":               testRoundTrip,
 		"BatchKeepsFileIDsUnique": testBatchKeepsFileIDsUnique,
+		"PutAfterRenameInBatch":   testKnownBugPutAfterARenameInItsBatchGetsANewFileID,
 		"Ranges":                  testRanges,
 		"OpenKeepsItsVersion":     testOpenKeepsItsVersion,
 		"CacheIsNeverStale":       testCacheIsNeverStale,

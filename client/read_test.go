@@ -194,3 +194,17 @@ func testFileSystem(t *testing.T, f *clienttest.Fixture) {
 	_, err := view.Open("absent")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+// The deletion frees the ID, so the put could keep it.
+func testKnownBugPutAfterARenameInItsBatchGetsANewFileID(t *testing.T, f *clienttest.Fixture) {
+	original, err := f.PutBytes(t.Context(), "cut", []byte("old"), client.PutOptions{})
+	require.NoError(t, err)
+	batch := f.NewBatch()
+	batch.Rename("cut", "backup", client.RenameOptions{})
+	inPlace := client.PutOptions{Condition: client.Condition{IfFileID: original.FileID}}
+	require.NoError(t, batch.Put(t.Context(), "cut", bytes.NewReader([]byte("new")), inPlace))
+	batch.Delete("backup", client.DeleteOptions{})
+	_, err = batch.Commit(t.Context())
+	require.NoError(t, err)
+	require.NotEqual(t, original.FileID, f.RequireFile("cut", []byte("new")).FileID, "the bug is fixed: remove the known issue")
+}

@@ -40,7 +40,7 @@ Each control passes. The journal names the first two as costs.
 
 ## Leads (by reading)
 
-- O45 is narrowed: with over 3 nodes down, each revocation reports an unknown outcome. That is the normal state of 600 nodes.
+- The promised quorum of a key change is narrowed: with over 3 nodes down, each revocation reports an unknown outcome. That is the normal state of 600 nodes.
 - During an upgrade, a new origin omits an imprecise date, and an old home then dates the write by its arrival. That can miss a conflict.
 - A put and a rename of one path in one batch leave one old file, so `ListMovedPaths` does not protect it.
 - `ListMovedPaths` scans all old files of a reused temporary name at each check.

@@ -26,11 +26,11 @@ Each has a script and a note. Each showed in 3 of 3 runs, and passed its control
 
 ## Leads
 
-- Seen: `get -r --dry-run` of a stored directory succeeds where the local path is a file or a dangling link, and the real command exits with 1 (L17).
-- Seen 4 times: a name had two types, in the three cases examined after a `restore` (L30). Probably it returned to a version within a `put -r` that changed the type, which uploads before it deletes. A snapshot can keep such a version too.
-- By reading: `watch` without `--since` exits with 4 if it starts during an outage (W2).
+- Seen: `get -r --dry-run` of a stored directory succeeds where the local path is a file or a dangling link, and the real command exits with 1.
+- Seen 4 times: a name had two types, in the three cases examined after a `restore`. Probably it returned to a version within a `put -r` that changed the type, which uploads before it deletes. A snapshot can keep such a version too.
+- By reading: `watch` without `--since` exits with 4 if it starts during an outage.
 - By reading: `put -r --force` skips an unchanged file whose stored content is lost, so it cannot repair that.
-- By reading: commands on one directory with different remotes can use different lock files, and then do not wait (L16).
+- By reading: commands on one directory with different remotes can use different lock files, and then do not wait.
 - By reading: `put -r --delete` deletes a file whose attributes alone were changed by a colleague, without a conflict.
 - By reading: nginx takes the `100 Continue` of a CopyObject above 45 s for the final response.
 - Not checked: whether pyarrow's ranged reads send `If-Match`. Without it they can mix versions, as those of s5cmd do.

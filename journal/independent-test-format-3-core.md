@@ -39,15 +39,15 @@ Nine runs of 100 to 150 s on 12 to 18 nodes had 300 faults, 103,439 checked writ
 | 8 | Full disks, overload, cut links | One correct refusal, which the checker did not expect: a snapshot of a version before the key's grant |
 | 9 | Two drains at once, with power cuts, old disks and killed controllers | One copy refused after 4.9 s, and two writes of over 7 s |
 
-The record covers P1 to P7, F2, and the other promises that the harness's README lists. The additions cover C20 and C21 for nodes and mounts, Q2, and that space is freed in the end (C39, SP5).
+The record covers P1 to P7, a client's crash in mid-write, and the other promises that the harness's README lists. The additions cover wrong clocks and the order of times for nodes and mounts, exact usage figures, and that the space of abandoned uploads is freed in the end.
 
 It cannot show:
 
-- F1, C24, C26, C32 to C34, C38, AD1, and exact deadlines (C12, C25), which need scale or an idle machine. F3 only for absences of up to 40 s.
-- C3, C4, C29, C30, C35, C37 and O2, which concern fragments that clients do not see. Reading with 4 nodes down samples them.
-- C16 for overlaps below 0.5 s. No client closes its connection on purpose in a `last-writer-wins` allocation, so the record missed the first find.
-- Quotas (Q1, Q3, Q4, M10), the other limits, access (A), status and operator's tools (most of O, B), upgrades (U), working copies (most of L), and third-party S3 clients.
-- SN3, SN6 to SN9, SP1, SP6, K4, K6, K7, and a mount's renames, directories, attributes and several users (MT3, MT6, MT7, MT9 to MT15).
+- Repair on 600 nodes, its order and throttle, the scrub, independence from slow nodes and transfers, the time until pruning, a gateway's fairness, and exact deadlines, which need scale or an idle machine. A stale member's return only for absences of up to 40 s.
+- The holders of each stripe during an upload, a prune or a drain, the handling of damaged fragments, and the confirmation of copied metadata, which concern what clients do not see. Reading with 4 nodes down samples them.
+- Conflicts for overlaps below 0.5 s. No client closes its connection on purpose in a `last-writer-wins` allocation, so the record missed the first find.
+- Quotas, the other limits, access, most of the status and the operator's tools, upgrades, most of working copies, and third-party S3 clients.
+- The names, schedules and locks of snapshots, read-only allocations, the placement and losses of spread content, failed unlocks, `ostraka locks`, SQLite, and a mount's renames, directories, attributes and several users.
 
 ## Other checks that passed
 

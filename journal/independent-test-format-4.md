@@ -23,7 +23,7 @@ Its script takes "is unknown or revoked" for an unknown outcome.
 |---|---|---|
 | Rolling upgrade from ddfcc8e in random order, with a new node, a rollback of 8 processes before the last one, and then 5 rounds of 2 or 3 killed nodes. Once with SIGTERM, once with SIGKILL | 15 nodes, 2 gateways; about 2,200 and 1,300 calls by both releases' CLIs and S3 | Contents and snapshots against a model; plain and spread allocations at a retention of 2 s; no failed CLI call; both releases' `watch` print the same; no stored bytes after deleting all files |
 | In the second of those, one mount of the release and two new ones | About 600 appends to a shared file, and range writes | Contents, and that each ETag is the MD5 |
-| The release's node, controller and gateway at cluster version 4; the node and gateway also during a recovery from old images and from empty disks | 10 nodes | None serves, and the version stays. During a recovery, the old node's index files change before it exits, unlike O39; it then worked with the new release |
+| The release's node, controller and gateway at cluster version 4; the node and gateway also during a recovery from old images and from empty disks | 10 nodes | None serves, and the version stays. During a recovery, the old node's index files change before it exits, although an incompatible server must change nothing; it then worked with the new release |
 | A revocation with 8 nodes down, after growth from 12 nodes | 32 nodes | It is acknowledged. Those 8 alone verify neither empty controllers nor, in a run without the revocation, old images or a backup |
 | Renames of a lost file | 13 sequences | The other 10 keep or release the earlier version as documented |
 | Listings, lookups on a mount, `du` and restores of a snapshot | 12 files among 17,500 newer and 2,200 deleted ones | Equal to the listings at the snapshot's time |

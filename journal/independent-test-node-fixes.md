@@ -9,7 +9,7 @@ By a model, on b6d9fc47 and its ancestors, compared with a80a3508.
 
 ## Finds
 
-- `core_idle_gateway_delete_objects_blocks_nodes` (hang, C42). A gap in ce230b40; a80a3508 has it too.
+- `core_idle_gateway_delete_objects_blocks_nodes` (hang). A gap in ce230b40; a80a3508 has it too.
 - `core_timeout_keeps_stripes_of_stream` (space). A gap in 8cd16f77. The manual excepts a second signal, but timeout(1) sends that by itself.
 
 ## Runs without a find

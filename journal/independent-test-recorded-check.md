@@ -18,7 +18,7 @@ No run lost confirmed data or gave a wrong answer within the promises. The check
 - Three early runs predate two corrections of the harness. A watch now reports the copy of an earlier version as a put. An unlock on a mount publishes other threads' half-written files (lead 1). The schedule with the most such reports was clean when it was repeated with the corrections.
 - One run lost a file, and stayed `degraded`. Its last append was acknowledged 0.2 s before a power cut, after which two nodes returned with old disks. Those two and three others lacked the fragment. That fits two losses among 7 holders, which exceeds P2; the record does not show the holders.
 - Two writes failed as "undecided" with one node out, while the median write took 1 to 3 s. That fits the known issue about slow rounds.
-- Two appends had an unknown outcome at a retention of 0 or 1 s, which C15 allows. A mount user got `EIO` after its mount had restarted under a lock, which is known.
+- Two appends had an unknown outcome at a retention of 0 or 1 s, which the manual allows if a result is pruned. A mount user got `EIO` after its mount had restarted under a lock, which is known.
 
 ## Finds
 
@@ -33,19 +33,19 @@ Each repeated 3 of 3 times, and passes with `CONTROL=1`.
 
 ## What the record cannot show
 
-- P2's "any 4": it reads with one random set of 4 down. C3: it does not see who holds a stripe at the acknowledgement.
-- F1 and C32 to C34 (scale, order and throttling of repair, scrub), and F3 beyond outages of 40 s.
-- C20 (wrong clocks), torn sectors (C31), read errors (C28, C29), and C30.
-- C16 for overlaps below 0.5 s, and C24 to C26 (latency).
-- Freed space and quotas (C38 to C40, most of C42), status reports, access control, working copies, third-party S3 clients, and a mount's renames and directories.
+- P2's "any 4": it reads with one random set of 4 down. It does not see who holds a stripe at the acknowledgement.
+- The scale, order and throttling of repair, the scrub, and a stale member's return beyond outages of 40 s.
+- Wrong clocks, torn sectors, read errors, and the confirmation of copied metadata.
+- Conflicts for overlaps below 0.5 s, and latency.
+- Freed space and quotas, status reports, access control, working copies, third-party S3 clients, and a mount's renames and directories.
 
 ## Leads
 
 1. An unlock on a mount publishes every file that the process began to write under that lock, also an unrelated, half-written one. It is deliberate, but docs/mount.md does not say so clearly.
 2. With 4 or 5 frozen disks and contending writers, refusals took 8 to 19 s. One writer on an idle cluster got them within 4.7 s.
-3. `CreateAllocation` took 8 to 9 s to end with 5 nodes cut off (`slowNamingTimeout`), against the 5 s of G3.
+3. `CreateAllocation` took 8 to 9 s to end with 5 nodes cut off (`slowNamingTimeout`), against the promised 5 s.
 4. After 40 queued appenders were killed or paused, other appends took up to 11 s.
-5. By reading: a proxy's copy of a pyarrow write that took over 2 s gets 409, although it was applied (C13).
+5. By reading: a proxy's copy of a pyarrow write that took over 2 s gets 409, although it was applied.
 6. By reading: `Edit.Commit` repeats without a limit while another client changes the file's attributes.
 
 ## Read without a find

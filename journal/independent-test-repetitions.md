@@ -36,16 +36,16 @@ Each repeated at least twice, and passes with `CONTROL=1`.
 
 ## What the record cannot show
 
-- P2's "any 4": it reads with one random set of 4 down. C3: it does not see who holds a stripe at the acknowledgement.
-- F1 and C32 to C34 (scale, order and throttling of repair, scrub), and F3 beyond outages of 40 s.
-- C20 (wrong clocks), torn sectors (C31), read errors (C28, C29), and C30.
-- C16 for overlaps below 0.5 s, and C24 to C26 (latency).
+- P2's "any 4": it reads with one random set of 4 down. It does not see who holds a stripe at the acknowledgement.
+- The scale, order and throttling of repair, the scrub, and a stale member's return beyond outages of 40 s.
+- Wrong clocks, torn sectors, read errors, and the confirmation of copied metadata.
+- Conflicts for overlaps below 0.5 s, and latency.
 - Freed space, quotas, status reports, access control, a working copy's trash and backups, and a mount's attributes.
 - Third-party S3 clients, proxies, and links that stay slow.
 
 ## Leads
 
-1. By reading: `checkCallerIsStillValid` omits a gateway's reads, and a gateway's body has no timeout. So a removed gateway's request with a withheld body would get the secrets of later keys (A15). It needs a modified gateway, and was not tried. [Fixed since](bugs/controller-api-leads.md).
+1. By reading: `checkCallerIsStillValid` omits a gateway's reads, and a gateway's body has no timeout. So a removed gateway's request with a withheld body would get the secrets of later keys. It needs a modified gateway, and was not tried. [Fixed since](bugs/controller-api-leads.md).
 2. `put -r` by an allocation's only writer at 4 Mbit/s failed or timed out in 8 of 8 runs beside 15 other transfers (ddfcc8e: 1 of 8), but in none of 7 with fewer. Load is not ruled out.
    **Outcome:** most had the error of [the forwarded writes that expired](bugs/forwarded-writes-expire-on-slow-link.md). After that fix, the same script passed 6 of 6 such transfers at 4 Mbit/s. [At 2 Mbit/s some fail](bugs/open-requests-fail-on-very-slow-link.md), as with ddfcc8e.
 3. A rename on a mount into a directory that another mount renames at the same time succeeds, and restores the old directory. Seen once; nothing was lost. **Outcome,** by reading: it is the rule for each new name (`commitInDirectories`), which lets a save by rename outlast the removal of its directory. The manual now says so.

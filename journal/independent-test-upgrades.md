@@ -50,6 +50,6 @@ Rolling upgrade from ddfcc8e, all passed:
 - In another, with four full nodes and faults, an `rm -r` took 21 s, and three S3 requests got no answer. Afterwards a healthy cluster showed `repair_stalled`.
 - By reading: `mayNotFit` also misses disks that fill during a coordinator's term.
 - By reading: a node of ddfcc8e ignores `ReportRequest.CatalogEntry`, and counts as having synced it. So an adoption or deletion during a rolling upgrade is not durable at its acknowledgment. [Fixed since](bugs/controller-api-leads.md).
-- By reading: in `PhaseConfirming`, `resolveAllocation` gives a user "permission denied" for an existing name, and "unavailable" for an absent one (A3). [Fixed since](bugs/controller-api-leads.md).
-- By reading: the day of `unproven_rollback` restarts with the node. A move back into the group, or `nodes remove` without `--force`, ends it earlier.
+- By reading: in `PhaseConfirming`, `resolveAllocation` gives a user "permission denied" for an existing name, and "unavailable" for an absent one. [Fixed since](bugs/controller-api-leads.md).
+- By reading: the day of `unproven_rollback` restarts with the node. A move back into the group, or `nodes remove` without `--force`, ends it earlier. [The first is in the fault model, and the second erases nothing](bugs/power-cut-blocked-release.md).
 - Not tried: adoptions, the restore of a backup of empty controllers, and drains that wait for space.

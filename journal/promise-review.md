@@ -15,9 +15,10 @@ The rule: a promise that a bug or a safety fix breaks keeps its text, and links 
 | On a mount, appends do not tear, a lock updates its file, others see no unclosed save, and a reload ends a conflict | Each had an exception without a link |
 | An allocation exists until its deletion; a full disk serves deletions; a mount keeps both saves | Each contradicted a known issue without a link |
 
-## Exceptions without a row
+## Exceptions
 
-The manual states these, and did not at ddfcc8e. None has a row in the README or an expected-failure test, and none loses data.
+The manual states these, and did not at ddfcc8e. None loses data. Another model then confirmed each with an expected-failure test, and gave it a row in the README.
+The one for kernels before Linux 6.6 has only a sentence there, because no such kernel was available.
 
 | Promise | Exception | Origin |
 |---|---|---|
@@ -30,11 +31,13 @@ The manual states these, and did not at ddfcc8e. None has a row in the README or
 | A mount's lock is granted once it is free | It gets `ESTALE` beside unsaved changes to an earlier version, and `ENOLCK` beyond 64 locks on a full cache disk | Safety fixes for [open files](bugs/lock-covers-one-node.md) and [fences](bugs/lost-lock-fences-too-few.md) |
 | Of two users' overwrites, the later close conflicts | Before Linux 6.6 and without `O_TRUNC`, the write fails | [A safety fix](bugs/mount-second-user-is-refused.md) |
 | A save uploads only changed ranges, and holes take no space | Short gaps and holes are stored, and 24,000 long holes are the limit, where 25,000 passed | [Compaction](bugs/mount-sparse-save-fills-holes.md), which the manual had omitted |
-| A refused request changes nothing | A mount's rename may have stored a directory's marker | A bug of ddfcc8e, which by reading remains |
+| A refused request changes nothing | A mount's rename may have stored a directory's marker | A bug of ddfcc8e. The marker is a commit of its own, before the rename |
 | A working copy transfers what changed on its side | After a one-way `rsync` without `--delete`, edits are conflicts | [A safety fix](bugs/merged-working-copies.md) |
 | A node salvages an old device by itself | A hard disk from before its last rebuild needs a manual step | [A partly fixed bug](bugs/old-flash-without-marker.md) |
 | An abandoned multipart upload ends after 7 to 14 days | One period later beside a crashed writer of a data group | [A safety fix](bugs/spread-expiry-aborts-upload-with-running-part.md) |
 | The status names the files that a data group lost | None, if it has five removed members and the search times out | [A partly fixed bug](bugs/status-of-data-groups.md) |
+
+The test of the status gives the search an expired deadline, and that of the hard disk uses the store alone. Neither runs a node.
 
 ## The records
 

@@ -38,7 +38,7 @@ Another model that wrote none of the code read these, and ran none. The omitted 
 | Test | Change | Does a documented rule justify it? | Is a replacement as strict? |
 |---|---|---|---|
 | `testHiddenProcessSavesAfterReload` | **Weaker.** The first save after a reload had to succeed, and now must conflict. `sed -i` gets five attempts instead of one | [The fix](bugs/mount-other-pid-namespace-shares-base.md) trades a lost save for a false conflict, which breaks a promise | **No** for false conflicts: that rule and a reused lock owner explain three attempts. Stricter for lost saves |
-| The script `stress_concurrent_saves_exceed_mount_memory` | **Deleted**, with the only measurement of a mount's memory | [The bug is fixed](bugs/stress-concurrent-saves-exceed-mount-memory.md) | **In part.** Two tests cover the queue of uploads, and none the memory |
+| The script `stress_concurrent_saves_exceed_mount_memory` | **Deleted**, with the only measurement of a mount's memory | [The bug is fixed](bugs/stress-concurrent-saves-exceed-mount-memory.md) | **In part.** Two tests cover the queue of uploads, and none the memory. `TestConcurrentSavesNeedBoundedMemory` has done so since |
 | `TestRolledBackTentativeBatchIsReleased` | After a restart of all others, the release needs `AcceptsUnprovenRollback` | [Yes](bugs/power-cut-blocked-release.md): the node keeps the replica for a day | Yes. It also requires the refusal before, and `TestUnprovenRollbackIsANoticeForADay` has the timer |
 | `TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased` | It sets that flag | Yes | Stricter: `TestUncertifiedBatchOfAnotherLineageIsKept` requires the former case to refuse |
 | The mutant `interrupted-save-is-kept` | It follows the rewritten condition | Yes | Yes: it still treats each tail as certified |

@@ -45,7 +45,9 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"merged-deletion":            testMergeRestoresNoDeletedFile, "mirrored": testEditAfterAMirroringIsStored,
 		"repeated-preview": testDryRunShowsTheConflictOfARepetition,
 		"pruned-copy":      testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
-		"interrupted": testInterruptionEndsTheUploadOfOneFile,
+		"one-way-copy": testKnownBugEditAfterAOneWayCopyIsAConflict, "merged-without-evidence": testKnownBugMergeWithoutEvidenceIsAnEdit,
+		"repeated-directory": testKnownBugRepeatedUploadRestoresADeletedDirectory,
+		"interrupted":        testInterruptionEndsTheUploadOfOneFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(&treeFixture{t, clienttest.NewFixture(t, cluster.ForSubtest(t), name).Allocation, t.TempDir()})

@@ -168,3 +168,29 @@ func (f *treeFixture) putOtherFile() {
 	})
 	require.NoError(f, err)
 }
+
+func testKnownBugEditAfterAOneWayCopyIsAConflict(f *treeFixture) {
+	copied := f.copyTo(f.forkCopy().directory)
+	copied.writeFiles("edit", "scene")
+	require.Equal(f, 1, copied.transferTree(plan.Policy{IsUpload: true}, nil), "the bug is fixed: remove the known issue")
+	f.requireStored("scene", "colleague's")
+}
+
+// Both working copies are then as after an edit of the colleague's save.
+func testKnownBugMergeWithoutEvidenceIsAnEdit(f *treeFixture) {
+	copied := f.forkCopy()
+	copied.writeFiles("edit", "scene")
+	f.mirrorTo(copied, ".ostraka/record.db")
+	copied.writeFiles("continued edit", "scene")
+	require.Zero(f, copied.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "continued edit")
+
+	// A copy without a marker brings only its file.
+	f.storeFiles("colleague's second", "scene")
+	require.Zero(f, f.transferTree(plan.Policy{}, nil))
+	f.waitForNextFileTime()
+	copied.writeFiles("later edit", "scene")
+	require.NoError(f, exec.Command("cp", "-a", filepath.Join(copied.directory, "scene"), f.directory).Run())
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "later edit")
+}

@@ -103,3 +103,11 @@ func testDryRunShowsTheConflictOfARepetition(f *treeFixture) {
 	require.NoError(f, err)
 	require.Equal(f, 1, summary.ConflictCount)
 }
+
+func testKnownBugRepeatedUploadRestoresADeletedDirectory(f *treeFixture) {
+	f.interruptUpload()
+	f.deleteStored("shots/")
+	f.transferTree(plan.Policy{IsUpload: true}, nil)
+	_, err := f.allocation.Stat(f.Context(), "tree/shots/")
+	require.NoError(f, err, "the bug is fixed: remove the known issue")
+}

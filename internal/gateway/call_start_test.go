@@ -244,3 +244,23 @@ func testGradualArrivalInAPauseReplacesNoSave(f *fixture) {
 	f.requireError(err, http.StatusInternalServerError, "InternalError")
 	f.requireContent("saved", makeData(len("saved")))
 }
+
+// The save precedes the request's first packet, so the two do not overlap.
+func testKnownBugPausedGatewayRefusesASequentialSave(f *fixture) {
+	slow := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+		var text bytes.Buffer
+		require.NoError(f, request.Write(&text))
+		f.pauseProcesses("gateway-0")
+		defer f.cluster.Resume("gateway-0")
+		time.Sleep(overlapMargin)
+		f.withSecondGateway().mustPut("file", makeData(1))
+		_, err := socket.Write(text.Next(text.Len() - 1))
+		require.NoError(f, err)
+		time.Sleep(overlapMargin)
+		_, err = text.WriteTo(socket)
+		return err
+	})
+	_, err := slow.put("file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusServiceUnavailable, "ServiceUnavailable")
+	f.requireContent("file", makeData(1))
+}

@@ -67,6 +67,7 @@ func TestS3(t *testing.T) {
 		{"copied-attempt", testProxysCopyOfCppDeletesNoLaterSave}, {"recreated-bucket", testRepetitionInARecreatedBucketReplacesNoSave},
 		{"closing-proxy", testReusedInvocationIDOnClosingConnections}, {"prompt-copy", testPromptCopyOfCppReplacesNoSaveOfAnotherClient},
 		{"lost-attempt", testRepetitionOfALostAttemptReplacesNoSave}, {"late-copy", testLateCopyOfCppDeletesNoLaterSave},
+		{"sequential-save-in-pause", testKnownBugPausedGatewayRefusesASequentialSave},
 		{"paused-frame", testFrameAtAPausedGatewayBeginsWithItsConnection},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes

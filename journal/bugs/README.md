@@ -3,7 +3,7 @@
 Each entry has who found the bug, its cause, its fix, its test and its cost. The scripts that they name belong to the independent tests; only those of
 [open bugs](../../README.md#known-issues) are in this repository. A `TestKnownBug…` that no longer exists became an ordinary test, or was replaced, with a later fix.
 
-The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [controllers](leads-controllers.md), [engine](leads-engine.md), [gateway](leads-gateway.md), [node](leads-node.md), and [after the latest fixes](leads-after-fixes.md).
+The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [controllers](leads-controllers.md), [engine](leads-engine.md), [gateway](leads-gateway.md) and [node](leads-node.md).
 
 - [A resumed gateway applied writes that their clients had abandoned](abandoned-s3-write.md)
 - [An absent key stopped the node, and a different one stayed](absent-and-different-keys.md)
@@ -416,6 +416,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A member without a batch counts as restarted, so a conflict is reported as "unavailable"](open-member-without-a-batch-counts-as-restarted.md)
 - Open: [Before cluster version 4, a rename stops the prunes of a spread allocation](open-rename-stops-prunes-in-format-3.md)
 - [A write kept a stale known version after a probe](probe-counted-as-refusal-of-version.md)
+- Open: [A repeated `put -r` creates a deleted directory again](open-repeated-put-restores-directory.md)
+- Open: [Exceptions that fixes added to the promises](../promise-review.md#exceptions)
 - Open: [An append starves behind a mount's range saves](open-append-starves-behind-range-saves.md)
 - [The first detection of merged working copies missed four merges](merged-working-copy-gaps.md)
 - [The marker of a working copy failed backups and other accounts' commands](marker-refused-backups.md)

@@ -24,3 +24,4 @@ One copy had an edit of a file, and the other had fetched a colleague's save of 
 With `--delete`, an unstored edit that was copied before the record is one.
 
 **Limits.** Without a second marker, an edit that continues after the merge, and before any command, is not doubted. Neither is one that a copy without a marker brings, which equals `cp` of that file.
+Both leave the same files as a real edit, so they are in the fault model: `testKnownBugMergeWithoutEvidenceIsAnEdit`. The false conflict is `testKnownBugEditAfterAOneWayCopyIsAConflict`.

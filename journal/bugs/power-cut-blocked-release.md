@@ -17,5 +17,5 @@ Without such proof it erases the group's other replicas, and keeps that one for 
 
 **Cost.** That replica's space stays used for the day. What follows it is in the fault model: `TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased`.
 
-**Ends of the day.** An independent test, by a model, noted two by reading. A node that returns to the group undoes the batch, as each member does with one that conflicts with the committed history. The fault model now says so.
+**Ends of the day.** An independent test, by a model, noted two by reading. A node that returns to the group undoes the batch, as each member does with one that conflicts with the committed history. The fault model now says so, and its test shows it.
 Keeping the node out for the day would leave a small cluster without its only spare after an ordinary power cut, for a fault beyond P2. A removed node exits, and its data stays on its disk.

@@ -33,6 +33,7 @@ It also kept only directly overwritten versions, which missed an editor that sav
   If the cluster version is 4 and nobody writes, the collector upgrades the allocation with an empty prune.
 
 **What remains.** A member that still runs the format 3 release prunes by that release's rule, and a batch of format 3 records no such extents. A version that only a deleted snapshot has kept is released if the rename has already expired.
+The last two have the expected-failure tests `TestKnownBugFormat3BatchThatWritesAndRenamesALostFileReleasesItsEarlierVersion` and `TestKnownBugDeletedSnapshotReleasesTheLastReadableVersionOfARenamedFile`. The first has none, because the tests of pruning run only this release.
 
 **Tests.** Those of `moved_files_test.go` and `early_renames_test.go` in `internal/node/gc`, and the mutants `batch-moves-unrecorded-file`, `format-3-prunes-rename`, `rename-overtakes-prune`, `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
 

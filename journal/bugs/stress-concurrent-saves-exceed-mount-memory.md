@@ -11,7 +11,8 @@ The wait counts towards `--timeout` only while the earlier uploads find no quoru
 
 **Rejected.** With one limit for the whole mount, an unavailable allocation would block the saves in the others.
 
-**Test.** `TestUploadsWaitBeyondTheirTimeoutWhileOthersSucceed` and `TestTimeoutsOfWaitingUploadsDoNotAddUp` cover the limit. Only the script has measured a mount's memory.
+**Test.** `TestUploadsWaitBeyondTheirTimeoutWhileOthersSucceed` and `TestTimeoutsOfWaitingUploadsDoNotAddUp` cover the limit. `TestConcurrentSavesNeedBoundedMemory` has the script's 500 files of 2 MiB and its limit of 768 MiB, but truncates them to 512 KiB before their closes, which spares the nodes three quarters of the data.
+It measured 501 to 612 MiB in 23 runs, and 1,397 and 1,936 MiB without the limit on stripes. Files of only 512 KiB took as little as 814 MiB without it, and would not test the limit on unsaved content.
 
 **Cost.** At most 48 files above 256 KiB are uploaded at once, which can lower the throughput of more writers on a distant link.
 

@@ -31,8 +31,9 @@ var (
 	bugLinePattern    = regexp.MustCompile(`(?m)^BUG: (.*)`)
 	scriptLinkPattern = regexp.MustCompile(`\((?:\.\./)?test/knownbugs/(testdata/\w+\.py)\)`)
 
-	testDeclarationPattern = regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
-	testLinkPattern        = regexp.MustCompile(`\]\((?:\.\./)?(\S+ "TestKnownBug\w+")\)`)
+	// A name in lower case is that of a subtest's function, which shares a cluster.
+	testDeclarationPattern = regexp.MustCompile(`(?m)^func ([Tt]estKnownBug\w+)`)
+	testLinkPattern        = regexp.MustCompile(`\]\((?:\.\./)?(\S+ "[Tt]estKnownBug\w+")\)`)
 )
 
 func listScripts(t *testing.T) []string {

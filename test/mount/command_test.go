@@ -25,6 +25,7 @@ func TestCommandAndTools(t *testing.T) {
 	c := startCluster(t)
 	runSubtests(t, c, programTests)
 	runSubtests(t, c, limitTests)
+	runSubtests(t, c, exceptionTests)
 	runSubtests(t, c, map[string]func(*testing.T, *fixture){
 		"BadArguments": testBadArguments, "Fstab": testFstab, "Metrics": testMetrics, "S3": testS3, "CLI": testCLI,
 		"Archivers": testArchivers, "Git": testGit, "FFmpeg": testFFmpeg, "DownloadBesideWriter": testRecursiveDownloadKeepsAnOpenFile,

@@ -42,10 +42,14 @@ func requirePrograms(t *testing.T, names ...string) {
 	}
 }
 
-func startCluster(t *testing.T, environment ...string) *clustertest.Cluster {
-	t.Parallel()
+func requireFUSE(t *testing.T) {
 	requirePrograms(t, "fusermount3")
 	skipUnless(t, os.NewSyscallError("access /dev/fuse", unix.Access("/dev/fuse", unix.R_OK|unix.W_OK)))
+}
+
+func startCluster(t *testing.T, environment ...string) *clustertest.Cluster {
+	t.Parallel()
+	requireFUSE(t)
 	return clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: environment})
 }
 

@@ -240,3 +240,28 @@ func TestMembersGetATombstoneBeforeTheDeletionIsAcknowledged(t *testing.T) {
 		require.Equal(t, api.CatalogEntry{Allocation: api.Allocation{ID: film.ID}, IsDeleted: true}, *node.lastEntry.Load())
 	}
 }
+
+// No absent node knows the group, which the controllers cannot tell from the case of the previous test.
+func TestKnownBugRecoveryThatMissesAGroupWaitsForAllButFourNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(3 + largeClusterRecorderCount)
+	images := map[*testNode]memoryDisk{}
+	for _, node := range nodes {
+		images[node] = node.disk.copyImage()
+	}
+	rollBack := c.copyOnlyController()
+	members, others := splitMembers(nodes, c.fetchGroup(c.createAllocation("film").ID.Group))
+	rollBack(nodes...)
+	for _, member := range members {
+		member.disk = images[member]
+	}
+	waitForEarly := c.restartNodes(slices.Concat(members[:5], others)...)
+	c.requireRecoveryWaits(5 + len(others))
+
+	c.restartNodes(members[5])()
+	waitForEarly()
+	waitUntil(t, func() bool {
+		return errors.Is(getError(c.admin.ReloadAllocation(t.Context(), "film")), api.ErrNotFound)
+	})
+}

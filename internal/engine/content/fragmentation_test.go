@@ -137,3 +137,23 @@ func TestSortedSegmentsKeepOverlappingWrites(t *testing.T) {
 		require.NotZero(t, store.getStoredSize())
 	}
 }
+
+func TestKnownBugShortHolesAreStored(t *testing.T) {
+	const rangeCount, rangeSize = 5000, 512
+	store, d := newEmptyDraft()
+	for index := range int64(rangeCount) {
+		writeChecked(t, d, makeData(1, rangeSize), index*minHoleSize)
+	}
+	saveDraft(t, d, nil)
+	require.Greater(t, store.getStoredSize(), int64(rangeCount*rangeSize), "the bug is fixed: remove the known issue")
+}
+
+func TestKnownBugLongHolesAreRefusedBelowTheExtentLimit(t *testing.T) {
+	const distance = 4 * longHoleSize
+	_, d := newEmptyDraft()
+	for index := range int64(MaxLongHoles + 1) {
+		writeChecked(t, d, []byte{1}, index*distance)
+	}
+	require.Less(t, 2*(MaxLongHoles+2), history.MaxExtents)
+	require.ErrorIs(t, d.CheckWrite(d.size+distance, 1), engine.ErrTooLarge, "the bug is fixed: remove the known issue")
+}

@@ -96,3 +96,14 @@ func TestRenameThatOvertakesAPruneOfFormat3ReleasesNoEarlierVersion(t *testing.T
 	f.requireFragmentCount(time.Minute, 2)
 	f.requireEarlierContent("draft", version, "old")
 }
+
+func TestKnownBugFormat3BatchThatWritesAndRenamesALostFileReleasesItsEarlierVersion(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.client.Put("draft", "old")
+	f.putAndRenameFile("draft", "final")
+	f.loseFile("final")
+	f.requireFragmentCount(5*time.Minute, 2)
+	f.ClusterVersions = nil
+	// With a fix, the earlier version stays, and the count is 2.
+	f.requireFragmentCount(5*time.Minute, 1)
+}

@@ -86,3 +86,16 @@ func TestScheduleTakesOneSnapshotInEachPeriod(t *testing.T) {
 	require.EqualValues(t, hourCount+1, state.Snapshots.LastID)
 	require.Less(t, state.Head.Version, uint64(6*(hourCount+1)), "the members do not repeat each other's batches")
 }
+
+func TestKnownBugDeletedSnapshotReleasesTheLastReadableVersionOfARenamedFile(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("draft", "pinned")
+	f.createSnapshot(history.Snapshot{Name: "name"})
+	f.client.Put("draft", "new")
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+	f.requireFragmentCount(5*time.Minute, 2)
+	f.loseFile("final")
+	f.deleteSnapshot("name")
+	// With a fix, the pinned version stays, and the count is 2.
+	f.requireFragmentCount(time.Hour, 1)
+}

@@ -194,3 +194,16 @@ func TestFullMembersOfADataGroupRebuildWhatAPruneAwaits(t *testing.T) {
 	f.requireFragmentCount(2*time.Minute, 1)
 	require.Equal(t, 1, f.countKeys(fullNode, kv.SpaceFragment))
 }
+
+func TestKnownBugCrashedWritersDelayTheExpiryOfAnUpload(t *testing.T) {
+	f := newSpreadFixture(t, spreadUploadTimeout)
+	f.createUpload()
+	// This upload misses the period that the first one has begun.
+	f.Clock.Advance(time.Minute)
+	f.createUpload()
+	for range (2*spreadUploadTimeout + 2*time.Minute) / history.RangeLifetime {
+		f.reserveRange()
+		f.Clock.Advance(history.RangeLifetime)
+	}
+	require.NotZero(t, f.getState().UploadCount, "the bug is fixed: remove the known issue")
+}

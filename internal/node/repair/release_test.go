@@ -301,6 +301,12 @@ func TestKnownBugUncertifiedBatchOfAnotherLineageIsReleased(t *testing.T) {
 	c, _, release := loseAcknowledgedTail(t, false)
 	release.AcceptsUnprovenRollback = true
 	require.NoError(t, runRelease(t, c, release), "the bug no longer shows")
+
+	// A node that returns to the group does not wait for that day.
+	c, client, release := loseAcknowledgedTail(t, false)
+	c.StartNode(1, release.Store.(*memstore.Store))
+	c.RequireConverged(time.Minute)
+	require.Zero(t, c.Inspect(1, client.Allocation).TentativeBatches, "the bug no longer shows")
 	t.Skip("known bug: a node erases its copy of a batch of the fast path a day after members with old disks have decided another")
 }
 

@@ -47,3 +47,15 @@ func TestOnlyAFileThatCoversALostStripeOfADataAllocationIsNamed(t *testing.T) {
 		require.Equal(t, map[bool][]string{false: {path}}[isNamed], report.UncoveredPaths)
 	}
 }
+
+// The request for a data group with five removed members has no blob IDs, which could replace the paths.
+func TestKnownBugTimedOutSearchNamesNoFileOfALostDataAllocation(t *testing.T) {
+	owner, lost := cluster.AllocationID{Group: 1}, cluster.AllocationID{Group: 2}
+	store := memstore.New(memstore.SyncManual)
+	file := &history.File{Size: 5, Extents: []history.Extent{{Blob: history.Blob{Size: 5, Location: lost}, Length: 5}}}
+	store.Write([]kv.Mutation{{Key: append(kv.MakeKey(kv.SpaceFile, owner, len("lost")), "lost"...), Value: codec.Encode(file)}})
+	var report api.NodeReport
+	request := api.LostBlobs{Owner: owner, Locations: []cluster.AllocationID{lost}}
+	require.False(t, addFilesOfLostBlobs(&report, store, request, time.Now().Add(-time.Second)))
+	require.Zero(t, report, "the bug is fixed: remove the known issue")
+}

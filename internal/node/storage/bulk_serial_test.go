@@ -143,3 +143,13 @@ func TestStoreOpensOnAFullBulkDeviceButNotOnAReadOnlyOne(t *testing.T) {
 	options.FS = failCreations(syscall.ENOSPC)
 	require.Equal(t, model, kvtest.LoadModel(t, openTestStore(t, options)))
 }
+
+// A rebuild starts a new store at the same paths, and then deletes the previous one.
+func TestKnownBugBulkDeviceFromBeforeARebuildIsNotSalvaged(t *testing.T) {
+	previous, rebuilt := collectBulkImages(t)[2], collectBulkImages(t)[2]
+	options := newBulkOptions(t, combineDevices(t, rebuilt, previous), manualLimits)
+	unownedPath, err := FindUnownedBulkDirectory([]string{testPath}, options)
+	require.NoError(t, err)
+	require.NotEmpty(t, unownedPath, "the bug is fixed: expect ErrLostState, and remove the known issue")
+	requireRefusedOpen(t, options, ErrBulkAbsent)
+}

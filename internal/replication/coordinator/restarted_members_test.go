@@ -58,3 +58,19 @@ func TestUnacknowledgedWriteConflictsBesideItsWitnesses(t *testing.T) {
 	other.run(allMembers)
 	write.requireStatus(history.StatusConflict)
 }
+
+func TestKnownBugConflictBesideRestartedMembersIsUnavailable(t *testing.T) {
+	s := newScenario(t)
+	first := s.newClient()
+	first.put("x", "unacknowledged")
+	first.prepare(allMembers)
+	first.deliver(wire.KindAccept, firstSeven)
+	s.crashMembers("78")
+	other := s.newClient()
+	slow := s.beginSlowPut(other)
+	first.run(allMembers)
+	s.completeWrite(allMembers)
+	write := other.submit(slow)
+	other.run(allMembers)
+	require.Equal(t, history.StatusBaseUncertain, write.result.Status, "the bug is fixed: expect a conflict, and remove the known issue")
+}
