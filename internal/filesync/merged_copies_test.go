@@ -107,7 +107,7 @@ func (f *treeFixture) forkCopy() *treeFixture {
 // mirrorTo acts like rsync --archive --delete on the record, and on names.
 func (f *treeFixture) mirrorTo(target *treeFixture, names ...string) {
 	f.waitForNextFileTime()
-	script := `rm "$1"/.ostraka/.state-* && cp -a --parents .ostraka/.state-* "${@:2}" "$1"`
+	script := `rmdir "$1"/.ostraka/.state-* && cp -a --parents .ostraka/.state-* "${@:2}" "$1"`
 	command := exec.Command("bash", append([]string{"-c", script, "mirror", target.directory}, names...)...)
 	command.Dir = f.directory
 	require.NoError(f, command.Run())

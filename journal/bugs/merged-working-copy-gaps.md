@@ -8,3 +8,5 @@ Found by an independent test, by a model. In each case, `put -r` undid a colleag
 | `cli_released_command_hides_merge` | The earlier CLI renames no marker | The same arrival | `merged-without-marker` |
 | `cli_merge_is_taken_for_restore` | The transaction IDs of diverged copies were compared | Times replace them, and the arrival covers a file that the copying omitted | `merged-without-marker` |
 | `cli_merge_restores_deleted_file` | Only entries with a base were doubted, and an own deletion left none | Each deletion leaves an entry, which is doubted if its file exists | `merged-deletion` |
+
+A further test found that the marker, which was then a link, was omitted by `rsync -rtu` (`s3_merge_without_links_replaces_save`). It is now a directory: `TestMarkerIsADirectoryThatNoUpdateRequires`.

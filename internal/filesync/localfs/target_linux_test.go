@@ -6,33 +6,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
-	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/filesync/plan"
+	"github.com/picoleta/ostraka/internal/testing/syscalltest"
 )
-
-// disableSystemCall makes one call of this thread fail like an unsupported one. The thread stays locked, so it ends with the test.
-// The call no longer finds its target either, so an existing file acts as one that is saved directly after it.
-func disableSystemCall(t *testing.T, number uint32) {
-	runtime.LockOSThread()
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: number, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EOPNOTSUPP)},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-	}
-	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
-	_, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(&program)))
-	if err != nil || errno != 0 {
-		t.Skip("seccomp filters are unavailable:", errors.Join(err, errno))
-	}
-}
 
 func makeContent(text string, err error) Content {
 	return Content{Write: func(output io.Writer) error {
@@ -71,7 +52,7 @@ func requireOnlyFile(t *testing.T, path, expected string) {
 func runWithAndWithoutRenameFlags(t *testing.T, check func(*testing.T)) {
 	t.Run("flags", check)
 	t.Run("no-flags", func(t *testing.T) {
-		disableSystemCall(t, unix.SYS_RENAMEAT2)
+		syscalltest.DisableSystemCall(t, unix.SYS_RENAMEAT2)
 		check(t)
 	})
 }
@@ -105,8 +86,8 @@ func TestReplacedInodeMovesToTheTrash(t *testing.T) {
 }
 
 func TestFilesystemWithoutFlagsOrHardLinksIsRefused(t *testing.T) {
-	disableSystemCall(t, unix.SYS_LINKAT)
-	disableSystemCall(t, unix.SYS_RENAMEAT2)
+	syscalltest.DisableSystemCall(t, unix.SYS_LINKAT)
+	syscalltest.DisableSystemCall(t, unix.SYS_RENAMEAT2)
 	target, _ := createTarget(t, func(string) {})
 	for _, refused := range []*Target{target, {Parent: target.Parent, Name: "new"}} {
 		_, err := refused.ReplaceFile(makeContent("download", nil))
@@ -165,7 +146,7 @@ func openWithoutTrash(t *testing.T, flags int) (*Target, *os.File) {
 func TestOpenFileIsNotReplacedWithoutATrash(t *testing.T) {
 	for _, hasLeases := range []bool{true, false} {
 		if !hasLeases {
-			disableSystemCall(t, unix.SYS_FSTATFS)
+			syscalltest.DisableSystemCall(t, unix.SYS_FSTATFS)
 		}
 		target, file := openWithoutTrash(t, os.O_WRONLY)
 		_, err := target.ReplaceFile(makeContent("download", nil))
@@ -208,8 +189,8 @@ func TestForcedDownloadWithAScanReplacesNoOpenFileWithoutATrash(t *testing.T) {
 func TestKnownBugWriteOfAnInvisibleWriterIsLostWithoutATrash(t *testing.T) {
 	target, file := openWithoutTrash(t, os.O_WRONLY)
 	// The writer now appears as one on another NFS client does.
-	disableSystemCall(t, unix.SYS_FSTATFS)
-	disableSystemCall(t, unix.SYS_READLINKAT)
+	syscalltest.DisableSystemCall(t, unix.SYS_FSTATFS)
+	syscalltest.DisableSystemCall(t, unix.SYS_READLINKAT)
 	_, replaceErr := target.ReplaceFile(makeContent("download", nil))
 	_, err := file.WriteString("later save")
 	require.NoError(t, errors.Join(replaceErr, err))

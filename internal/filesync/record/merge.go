@@ -16,8 +16,9 @@ import (
 
 // A merge of two copies of a working copy keeps the newer database, whose Bases do not describe the edits of the other copy.
 
-// markerFormat names the link that each update of the database renames. It has the time of the update in Unix nanoseconds,
+// markerFormat names the empty directory that each update of the database renames. It has the time of the update in Unix nanoseconds,
 // as does the sequence number of the updated bucket. The names sort by time.
+// rsync would fail to read a file that is renamed during a backup, and can omit a link.
 const markerFormat = ".state-%020d"
 
 func (s *store) getMarkerPath(updatedAt uint64) string {
@@ -60,24 +61,21 @@ func (s *store) renewMarker(bucket *bbolt.Bucket) error {
 	if s.replaceMarkers(s.getMarkerPath(updatedAt)) != nil {
 		return nil //nolint:nilerr // See above.
 	}
-	return bucket.SetSequence(updatedAt)
+	// A commit that outlasted the rename at a power cut would look like a merge.
+	return errors.Join(localfs.SyncPath(getStorePath(s.directory, "")), bucket.SetSequence(updatedAt))
 }
 
 func (s *store) replaceMarkers(path string) error {
 	markers, err := s.listMarkers()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case len(markers) > 0:
-		if err := s.removeMarkers(markers[1:]); err != nil {
-			return err
-		}
-		return os.Rename(s.getMarkerPath(markers[0]), path)
-	case os.Symlink(lockName, path) == nil: // rsync copies a link from its listing, so it cannot vanish during a backup.
-		return nil
-	default:
-		return os.WriteFile(path, nil, 0o666)
 	}
+	if len(markers) == 0 {
+		err = createMirror(path, getStorePath(s.directory, ""))
+	} else if err = s.removeMarkers(markers[1:]); err == nil {
+		err = os.Rename(s.getMarkerPath(markers[0]), path)
+	}
+	return err
 }
 
 // merge is the evidence that a store has files of another copy. The zero value means none.

@@ -9,17 +9,22 @@ import (
 	"go.etcd.io/bbolt"
 )
 
-func TestMarkerIsALinkThatNoUpdateRequires(t *testing.T) {
+func createMarkedStore(t *testing.T) *store {
 	s := &store{pairing: pairing{directory: t.TempDir()}, bucket: []byte("bucket")}
 	require.NoError(t, s.createFiles())
 	s.identity = s.readIdentity()
 	require.NoError(t, s.saveUpdates(nil))
+	return s
+}
+
+func TestMarkerIsADirectoryThatNoUpdateRequires(t *testing.T) {
+	s := createMarkedStore(t)
 	markers, err := s.listMarkers()
 	require.NoError(t, err)
 	require.Len(t, markers, 1)
 	info, err := os.Lstat(s.getMarkerPath(markers[0]))
 	require.NoError(t, err)
-	require.Equal(t, fs.ModeSymlink, info.Mode().Type())
+	require.Equal(t, fs.ModeDir, info.Mode().Type())
 
 	// Not even root can remove this marker.
 	require.NoError(t, os.MkdirAll(s.getMarkerPath(markers[0]+1)+"/child", 0o700))
