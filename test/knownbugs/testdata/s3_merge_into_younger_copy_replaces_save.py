@@ -1,4 +1,4 @@
-"""`rsync -au --delete` into a copy that is younger than the source's last command hides the merge (L11, L12).
+"""`rsync -au --delete` into a copy that is younger than the source's last command hides the merge.
 
 1. The laptop has a copy of the desktop's working copy. The desktop fetches a colleague's save of cut.xml.
 2. The laptop's copy moves to another disk, as `cp -a` or `mv` does it, and the user edits the earlier cut.xml there.
