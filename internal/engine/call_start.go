@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -181,11 +182,13 @@ func (c Call) findRecentSaveByOthers(ctx context.Context, id cluster.AllocationI
 	return file.Version, nil
 }
 
-// isOnlyAuthor reports whether author has made all of the changes in entry that name path, and at least one.
+// isOnlyAuthor reports whether author has made all of the changes in entry that name path or a prefix of it, and at least one.
 func isOnlyAuthor(entry *history.LogEntry, path, author string) (isFound bool) {
 	for index := range min(len(entry.Batch.Operations), len(entry.Results)) {
 		operation, result := &entry.Batch.Operations[index], &entry.Results[index]
-		namesPath := slices.ContainsFunc(operation.Changes, func(change history.Change) bool { return change.Path == path })
+		namesPath := slices.ContainsFunc(operation.Changes, func(change history.Change) bool {
+			return change.Path == path || (change.Kind.IsPrefix() && strings.HasPrefix(path, change.Path))
+		})
 		if !namesPath || result.Status != history.StatusOK || result.Duplicate {
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -24,6 +25,10 @@ func testRepetitionOfALostAttemptReplacesNoSave(f *fixture) {
 	f.refuseFirstAttempt("saved")
 	for _, key := range []string{"saved", "conditional"} {
 		colleague.mustPut(key, makeData(3))
+	}
+	for directory, author := range map[string]*fixture{"own-directory/": f, "other-directory/": colleague} {
+		f.mustPut("draft/file", makeData(3))
+		author.renameDirectory("draft/", directory)
 	}
 	f.cluster.Kill("gateway-0")
 	f.cluster.Start("gateway-0")
@@ -42,12 +47,28 @@ func testRepetitionOfALostAttemptReplacesNoSave(f *fixture) {
 	}
 	colleague.requireContent("saved", makeData(3))
 
-	_, err := f.asAttempt(2).put("conditional", makeData(2), s3.PutObjectInput{IfMatch: aws.String("*")})
+	_, err := f.asAttempt(2).put("other-directory/file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+
+	_, err = f.asAttempt(2).put("conditional", makeData(2), s3.PutObjectInput{IfMatch: aws.String("*")})
 	require.NoError(f, err)
-	for _, key := range []string{"own", "dated", "new"} {
+	for _, key := range []string{"own", "own-directory/file", "dated", "new"} {
 		f.asAttempt(2).mustPut(key, makeData(2))
 		colleague.requireContent(key, makeData(2))
 	}
+}
+
+// renameDirectory uses the access key of f.
+func (f *fixture) renameDirectory(source, target string) {
+	credentials, err := f.s3.Options().Credentials.Retrieve(f.ctx)
+	require.NoError(f, err)
+	config := f.cluster.GetClientConfig()
+	config.AccessKey, config.SecretKey = credentials.AccessKeyID, client.Secret(credentials.SecretAccessKey)
+	connection, err := client.Open(f.ctx, config)
+	require.NoError(f, err)
+	defer connection.Close()
+	_, err = connection.Allocation(*f.bucket).RenamePrefix(f.ctx, source, target, client.RenamePrefixOptions{})
+	require.NoError(f, err)
 }
 
 // Without the controllers, the resumed gateway stays down in the map, as one does that is cut off from them.
