@@ -391,6 +391,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)
 - Open: [A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it](open-s3-rclone-deletes-later-save.md)
 - Open: [A repetition by the SDK for C++ gets 500 instead of its result](open-cpp-repetition-lacks-its-result.md)
+- Open: [A forked pyarrow job gets 500 after another program's save](open-forked-job-fails-after-other-save.md)
+- Open in part: [A gateway's orderly restart fails an SDK's repetitions](open-restart-refuses-repetitions.md)
+- Open: [As PID 1, `put -` misses a signal that precedes its handlers](open-early-signal-misses-pid-1.md)
 - Open: [Three refusals of copies and moves](open-refusals-of-copies-and-moves.md)
 - Open: [An allocation is deleted and created again: `watch --since` resumes in the new one, and skips changes](open-snapshot-watch-resumes-in-another-allocation.md)
 - [Many writing processes stopped the release of spread content](spread-many-writers-stop-release.md)
