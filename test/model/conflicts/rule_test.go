@@ -122,11 +122,11 @@ func TestBaseVersionIsExactOrUncertain(t *testing.T) {
 
 func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 	for rule, expected := range map[variant]error{
-		{keepsUndoneVersions: true}:                  errMissedConflict,
-		{ignoresHistories: true}:                     errMissedConflict,
-		{trustsShortLogs: true}:                      errMissedConflict,
-		{trustsOldDisks: true, trustsRestarts: true}: errFalseConflict,
-		{trustsRestarts: true}:                       errFalseConflict,
+		{keepsUndoneVersions: true}: errMissedConflict,
+		{ignoresHistories: true}:    errMissedConflict,
+		{trustsShortLogs: true}:     errMissedConflict,
+		{trustsOldDisks: true}:      errFalseConflict,
+		{trustsRestarts: true}:      errFalseConflict,
 	} {
 		_, err := runSchedules(t, rule)
 		require.ErrorIs(t, err, expected, "%+v", rule)
