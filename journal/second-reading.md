@@ -2,7 +2,7 @@
 
 Status: record
 
-A model that wrote none of the code did both reviews, by reading. It ran no test and no mutant, and built none of the fixes that it proposes.
+Models that wrote none of the code did these reviews, by reading, except where a run is named. They built none of the fixes that they propose.
 
 ## Tests that changed
 
@@ -47,27 +47,60 @@ Another model that wrote none of the code read these, and ran none. The omitted 
 | The scripts `mount_delete_fails_on_full_nodes`, `mount_sparse_save_fills_holes` and `stress_random_writes_make_close_download_file_many_times` | Deleted expected failures | They are fixed | Yes. The first has a test with real processes, and the others unit tests; the bound on downloads fell from six times the file to once |
 | `checkReadResult`, and the watch and repetition tests | They got the cases of the previous table back | Yes | Stricter |
 
+### From a80a3508 to b3be89b8
+
+A third model read these. The omitted files only gained cases, followed a signature, or turned an expected failure into an ordinary test. The diff has no feature and no speed work: its one new option, `SkipMD5`, gives back the former default of a fix.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestInterruptedPipelineStoresNothing` | It no longer requires that `put` has no handler, nor uses a short stream. It gained a stalled input and the abort | **Weaker, and restored.** It passed with a `put` that ignores the result of `trackSignals`. The new `TestPutOfAStreamWaitsForALateSignalHandler` fails with that |
+| The conflict model's `trustsOldDisks` | It was combined with `trustsRestarts`, which fails by itself | **Weaker, and restored.** It fails alone too |
+| `TestRandomFaults` | It accepts `EIO` from a killed mount that logged no error | **Slightly weaker,** but [the kernel gives that](flaky-tests.md#eio-from-a-killed-mount). It hides only an unlogged `EIO` of an operation that overlaps the kill, whose word may still be stored at most once |
+| `.ci/run` | etcd's `ioutil` has no race detector | **Weaker** for that package alone, whose [race no caller can prevent](bugs/refused-snapshot-races.md) |
+| `TestStoreAccessesOfAPut` | Its blob IDs are secret, like those of this release | The same counts. [A guessable ID costs more](bugs/guessable-blob-from-before-grant.md), which no test bounds |
+| `SignalWaitsForTheOutcome` | It no longer calls a deleted function | As strict. `TestSignalIsNoticedBeforeItsHandlerRuns` checks that the handlers are restored |
+| The fault test's `SkipMD5` | It follows the inverted option | The same values get an MD5 |
+| `testVim` | A listing replaces `cat` | Stricter: `cat` hid the bug |
+| `TestDamagedTentativeFragmentStallsNoHandover` | It replaces an expected failure | Stricter: two cases, and the content with four nodes down |
+| The simulator's conflicts, and the conflict model's disks | No excuse for two old disks, and two instead of one | Stricter |
+| `TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds` | Rounds of 1.5 s instead of 2 s | It now [fails for the cause that it names](bugs/read-beside-slow-rounds.md). No test has the read's own limit at 2 s |
+| The scripts of ffmpeg behind nginx, and of full members | A fixed delay instead of a race, and smaller files | Expected failures with the same check, which now show dependably |
+
 ## Arguments for the open losses and wrong answers
 
-The rows are those of the README's first two tables of [known issues](../README.md#known-issues), and then those of the [fault model](../docs/guarantees.md#fault-model).
-*Sound* means that a real attempt failed, or that no complete fix is possible. *Unsound* means that a fix is left to try, even if it costs availability or compatibility.
+*Sound* means that a real attempt failed, or that no complete fix is possible. *Fix left* means that one is untried, even if it costs availability or compatibility.
+An earlier verdict of that kind led to the fixes of [merged working copies](bugs/merged-working-copies.md), [large directories' times](bugs/mount-large-directory-time.md), [a false conflict](bugs/false-conflict-beside-old-disks.md), and parts of several cases below.
+
+These are the rows of the first two tables of [known issues](../README.md#known-issues):
 
 | Case | Argument | Verdict |
 |---|---|---|
-| A proxy's copy of a C++ SDK write within 2 s | [Two forked jobs send the same bytes](bugs/proxy-repeated-cpp-attempt.md) | **Unsound.** The requests are equal, but 500 is true for both, and the gateway already gives it in the neighboring cases. Fix: `newIDReplacer` replaces no ID whose identical request was answered, so `verifyRecordedResult` decides. A forked job then fails if it repeats a write within a second, after a change of that key. Refusing only after another access key's change would spare most of those |
-| Merged working copies | [The files equal an edited whole copy](bugs/leads-clients.md#left-open) | **Unsound.** That holds only for the present record, and the entry names an untried fix: a file in `.ostraka` that each download renames. With two such names, `put -r` reports a conflict. The cost is a false conflict after a one-way `rsync` |
-| `flock` on a directory | None in the journal | Sound, by this argument: Linux's `fuse_dir_operations` has neither `flock` nor `lock`, so the mount gets no request that it could refuse. It sees only the open, which each listing sends too |
-| ffmpeg behind a buffering proxy | [Reordered frames equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound |
+| A proxy's copy of a C++ SDK write, after a save from the same machine | [Two forked jobs send the same bytes](bugs/prompt-copy-of-cpp-attempt.md) | **Fix left.** The entry names one that closes the case, and rejects it unbuilt: delay the answer until the second of its signature ends |
+| A gateway is lost after a first attempt | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fix left.** A 500 is true for both, also after a save with the same access key or a deletion. To spare rolling restarts, a gateway that stops in order would first hand its attempts to its peers. Sound beyond 2 minutes, as a delayed write |
+| A renamed, lost file and a deleted snapshot | [None](bugs/rename-released-readable-version.md) | **Fix left.** A prune could keep the moved file while a snapshot keeps an earlier version of its path, and the snapshot's deletion would leave that version to the collector. For a batch of format 3, the prune could keep the source's versions without judging them. Sound for a member with the earlier release |
+| A merge into a younger working copy | [A change time would doubt fresh copies](bugs/open-merge-into-younger-copy.md) | **Fix left.** The entry names the birth time of the database, which is untried |
+| `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
+| ffmpeg's frames are reordered | [They equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound for a proxy, after measurements, and for a pause, after [a partial fix](bugs/frame-at-paused-gateway.md). The round trip already [bounds the error of unequal clocks](gateways-ask-each-other.md) |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
-| The time of a directory of over 500 names | [Listings cost too much](bugs/mount-large-directory-time.md) | **Unsound.** It rejects two designs by cost, and tried neither. Fix: the mount reads the allocation's log, as `watch` does, and advances the time of each listed directory in which another machine changed a direct child. That costs work for each change, and none for each name |
-| A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | **Unsound for the systemd unit,** which is the project's own. Fix: `AmbientCapabilities=CAP_SYS_PTRACE CAP_DAC_READ_SEARCH`, at the price of nearly root's access. Sound for a mount that cannot have those, or is in another PID namespace |
-| `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | **Unsound.** It shows a cost in compatibility. Fix: record at a creation that the name was used before, refuse a bare version above 0 there, and let listings report a position, so that the consumer can resume |
-| A modified client with a write key | [Members sign nothing](bugs/leads-engine.md) | **Unsound as "no server can prevent",** although the requirements name no such fault. Fix: members sign their acceptances, and a `Commit` carries seven, which an isolated member can verify. The entry also names an unbuilt limit on ballots for each epoch. For a file without content, [an attempt failed](bugs/leads-node.md) |
-| A modified client without access to the history | [The format lacks the version](bugs/leads-node.md), and [an attempt failed](bugs/tail-before-grant.md) | **Unsound for the blob,** where nothing was tried. Fix: a tagged field of the blob's record has the version at which its last current file ended, and a fetch compares that with the grant. Sound for the undecided batch |
-| A modified node | [Records are unsigned](bugs/leads-controllers.md) | **Unsound as "no server can prevent".** Fix: the controllers sign the records that nodes keep for a recovery. It gains little while a node can change all data |
+| Disjoint locked ranges conflict | [The mount no longer has the version that the holder has read](bugs/mount-disjoint-ranges-conflict.md) | **Fix left.** Record that version with each lock. The entry itself calls the exemption for `O_WRONLY` untried |
+| A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | Sound, after a real attempt that narrowed it |
+| An unlock publishes an unrelated file | [A lock file and its data make the same calls](bugs/open-mount-unlock-publishes-unrelated-file.md) | Sound, after a partial fix |
+| Cached pages outlast a lock on a replaced file | [Only failing the lock would prevent it](bugs/mount-broken-lock-reads-later-version.md) | **Fix left.** While that lock is held, the mount could give `ESTALE` to the other process's reads too, so that nothing fills the pages |
+| `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | **Fix left,** which breaks a released promise: refuse a bare version on a reused name. A history that starts above its predecessor's would keep that promise, but needs a format. Neither was built |
+| A repeated `put -r` restores a directory | [None was tried](bugs/open-repeated-put-restores-directory.md) | **Fix left.** Give a directory an intent, and create it again only for a file that is still to be stored |
+| A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
+| A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. **Fix left** for the directory: a mount that may write could store the marker at the collision, so that the others adopt its number |
+| A refused rename stores a marker | [None](promise-review.md#exceptions) | **Fix left.** Commit the marker and the rename together, or remove the marker after a definite refusal |
+| The status names no file after a search of 2 s | [None](promise-review.md#exceptions) | **Fix left.** Each search starts at the first file, and could resume from a cursor instead |
+
+These are the rows of the [fault model](../docs/guarantees.md#fault-model):
+
+| Case | Argument | Verdict |
+|---|---|---|
+| A modified client with a write key, or a modified node | [Members sign nothing](bugs/leads-engine.md), and [records are unsigned](bugs/leads-controllers.md) | Outside the design. Signatures are untried, and the requirements name no such fault |
+| A modified client without access to the history | [A rule for random IDs was measured](bugs/guessable-blob-from-before-grant.md), and [an attempt failed](bugs/tail-before-grant.md) | Sound, after real attempts |
 | Three old disks among seven holders | [Six members equal those after four losses](bugs/three-old-disks.md#why-no-rule-covers-three-among-seven) | Sound. P2 requires an answer from those six |
-| A false conflict beside two old disks | [Five certificates are also an unacknowledged write](bugs/three-old-disks.md) | **Unsound.** The entry concedes that the members' runs tell the cases apart, and in the test the batch is still tentative, so its witnesses are known. Fix: if members that restarted since the batch could complete its quorum, the base is uncertain, and the write gets "unavailable" instead of a conflict. No data is at risk |
-| A left node erases an uncertified batch | [It equals a power cut, and three nodes rebuild nothing](bugs/power-cut-blocked-release.md) | **Unsound.** A batch on the fast path is wide, and [any three holders rebuild that](../docs/protocol.md). Equal disks also permit keeping both. Fix: release the slot, but keep the tail's records and fragments for the retention, with a notice that needs no admin. The fault exceeds P2. The node now keeps that replica for a day |
+| A left node erases an uncertified batch | [It equals a power cut](bugs/power-cut-blocked-release.md) | Sound, after a fix that keeps it for a day. The fault exceeds P2 |
 | Superseded members are a quorum | [They equal a group without controllers and three members](bugs/superseded-processes.md) | Sound. P6 requires that write, which excludes leases |
 | Six removed nodes verify old images | [They equal a cluster after a power cut](bugs/joins-without-witnesses.md) | Sound |
 | Bulk confirmation beside unread damage | [Reading more starved other saves](bugs/damaged-holder.md) | Sound, after a real attempt. The damaged fragment is the one loss that P2 covers before repair |
@@ -75,17 +108,16 @@ The rows are those of the README's first two tables of [known issues](../README.
 | An undecided write with four members lost | [Either answer can be wrong](bugs/leads-engine.md) | Sound. It is a refusal |
 | An unreadable fragment beside three joining members | [The attempt rolled back an acknowledged write](bugs/leads-engine.md#attempts-that-failed) | Sound. It is a refusal |
 | A new node waits | [Admitting it lets old images deny an allocation](bugs/joins-without-witnesses.md) | Sound. It is a refusal |
-| A delayed write, or a gateway lost after a first attempt | [It equals a write that was sent later](bugs/late-base-versions.md) | Sound for the delay. **Unsound for the lost gateway:** the repetition has `attempt=2`, so it differs from a later write. Fix: if a gateway is down or has just restarted, and none can date the call, answer 500 if another access key has recently changed the path. [The rejected option](gateways-ask-each-other.md#the-decision) had neither condition |
+| A delayed write | [It equals a write that was sent later](bugs/late-base-versions.md) | Sound |
 | A repetition without an invocation ID | [It equals a second save of the same bytes](bugs/sdk-repetition.md) | Sound. It has a new signature, and can come at any later time |
 | A restored subdirectory | [A job makes the same system calls](bugs/restored-subdirectory.md#open) | Sound, after a real attempt |
-| `get` replaces a file with an invisible writer | [A trash would leave `.ostraka` everywhere](independent-test-working-copies.md#open-files-without-a-trash) | **Unsound.** Detection is impossible for another machine, but the loss is not inevitable. Fix: only where the CLI cannot prove that the file has no writer, it renames the file into a trash on that filesystem, as in a working copy |
+| A merge of working copies without evidence | [It leaves the files of a real edit](bugs/merged-working-copies.md) | Sound, after real attempts |
+| `get` replaces a file with an invisible writer | [A trash grew without bound](bugs/open-invisible-writer.md) | Sound, after a real attempt |
 | A ranged download mixes versions | [Three attempts failed](bugs/ranged-download-mixes-versions.md) | Sound. No request names its download |
 | rclone and restic repeat after a 409 | [Three attempts failed](bugs/rclone-repeats-conflict.md) | Sound |
 | `truncate(2)` through s3fs 1.97 | [It sends no write](bugs/s3fs-truncation.md) | Sound |
 | s3fs 1.90 cannot write | [Right and wrong saves are identical](bugs/s3fs-truncation.md) | Sound. It is a refusal |
 | rclone drops the permissions of directories | [It never requests them](bugs/rclone-directory-permissions.md) | Sound |
-| `rclone --checksum` without an MD5 | [A new ETag would fail conditions](bugs/cli-files-without-md5.md) | **Unsound.** The ETag can stay: rclone also takes an MD5 from `x-amz-meta-md5chksum`, which a gateway could compute and keep for a stored file. For new files, `ComputeMD5` is off by default only for speed |
-| A wrong 304 for a future `Last-Modified` | [It equals a question about a later time](bugs/leads-gateway.md) | **Unsound.** A 200 is never stale. Fix: for a download, `isUnmodifiedSince` requires that the time equals the file's. A client that asks about a later time then gets a needless download, unlike in S3, so the rule could be limited to allocations of release 0.1.0 |
+| `rclone --checksum` without an MD5 | [Each option reads whole files](bugs/cli-files-without-md5.md) | **Fix left,** at that cost: none of the options was built. New files that are written in order now have one |
+| A wrong 304 for a future `Last-Modified` | [An earlier release kept no record](bugs/future-last-modified.md) | **Fix left,** which differs from S3: the entry calls a rule of equal times complete |
 | A long copy outlasts a client's timeout | [Interim responses can fail an unknown client](bugs/long-copy-timeout.md) | Sound, after real attempts. The outcome is unknown, and not wrong |
-
-Afterwards, [the false conflict](bugs/false-conflict-beside-old-disks.md) and [the guessable blob](bugs/guessable-blob-from-before-grant.md) were fixed. The fault model now says that modified clients and nodes are outside the design, and no longer that no server can prevent them.

@@ -13,7 +13,7 @@ Returning to the default action at EOF does not suffice, since a thread may have
 But the kernel can show that state: with `SA_RESETHAND`, it resets the handler under the same lock under which a thread takes the signal.
 So before its commit, `put` asks whether a signal is pending, and then whether a handler was reset. Each signal that was sent earlier shows in one of the two.
 
-**Tests.** `TestCommandsKeepOtherChanges/interrupted`, `TestInterruptedPipelineStoresNothing`, and `TestSignalIsNoticedBeforeItsHandlerRuns`, which fails without either question.
+**Tests.** `TestCommandsKeepOtherChanges/interrupted`, `TestInterruptedPipelineStoresNothing`, `TestPutOfAStreamWaitsForALateSignalHandler`, and `TestSignalIsNoticedBeforeItsHandlerRuns`, which fails without either question.
 
 **Cost.** A stream is read ahead through a buffer of 1 MiB, so that a signal can end a blocked read. That copies each byte once more, and was not timed.
 

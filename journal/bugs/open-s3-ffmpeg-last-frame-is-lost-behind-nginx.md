@@ -1,6 +1,6 @@
 # `ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays
 
-Status: open for such a proxy. The argument below, that no server can prevent it, awaits a second reader. Found by a model.
+Status: open for such a proxy. [A second reading](../second-reading.md) found the argument below, that no server can prevent it, sound. Found by a model.
 Its expected-failure test is `test/knownbugs/testdata/s3_ffmpeg_last_frame_is_lost_behind_nginx.py`.
 It at first sampled the race, and missed it in three runs of CI. It now delays the end of the first of two frames by 2 s. With `proxy_request_buffering off`, the same delay keeps the last frame.
 

@@ -1,6 +1,6 @@
 # A save follows an upload by rclone, before rclone has verified that: rclone takes it for a damaged upload, and deletes it
 
-Status: open. The argument below, that no server can prevent it, awaits a second reader. Found by an independent test, by a model, during [work that was not merged](../unmerged-work.md).
+Status: open. [A second reading](../second-reading.md) found the argument below, that no server can prevent it, sound. Found by an independent test, by a model, during [work that was not merged](../unmerged-work.md).
 Its expected-failure test is `test/knownbugs/testdata/s3_rclone_deletes_later_save.py`.
 
 **Cause.** rclone 1.73 sends HEAD after its PUT. If the size or the ETag differs, it deletes the key, starts its command again, uploads, and exits with 0.
