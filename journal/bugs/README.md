@@ -273,6 +273,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Removed and superseded processes voted and acknowledged](superseded-processes.md)
 - [A write key could see a batch from before its grant](tail-before-grant.md)
 - [Test clusters found their reserved ports in use](test-port-collision.md)
+- [A test's paused mount was resumed](test-paused-mount-was-resumed.md)
 - [An append was torn, read at a wrong offset, or replaced a new log](torn-and-replacing-appends.md)
 - [A scan ended early, and a rebuilt member lacked files](truncated-scans.md)
 - [Two owners held one exclusive lock](two-holders-of-one-lock.md)

@@ -167,7 +167,7 @@ func TestPausedLockHolderChangesNothing(t *testing.T) {
 	paused, running, lockCrowdedFile := f.first.startShell(), f.second.startShell(), fillLockOwners(t, f)
 	require.Empty(t, running.runCommand("exec 9>>renewed; flock 9"))
 	require.Empty(t, paused.runCommand("printf old >data; exec 9>>lock; flock 9"))
-	require.NoError(t, f.first.command.Process.Signal(syscall.SIGSTOP))
+	f.first.pauseProcess()
 	f.second.requireScript("if flock -n lock true; then false; fi; flock lock true")
 	require.NoError(t, f.first.command.Process.Signal(syscall.SIGCONT))
 

@@ -116,7 +116,8 @@ func (f *fixture) startMountWithCache(directory, cacheDirectory string, argument
 	log, err := os.Create(m.logPath)
 	require.NoError(t, err)
 	defer log.Close()
-	m.command.Stderr, m.command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: f.cloneFlags}
+	// In the test's session, a paused mount would get SIGHUP and SIGCONT whenever an exit orphans the test's process group.
+	m.command.Stderr, m.command.SysProcAttr = log, &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM, Cloneflags: f.cloneFlags}
 	require.NoError(t, m.command.Start())
 	go func() {
 		defer close(m.hasExited)
