@@ -193,7 +193,7 @@ func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withD
 		if candidate := f.convertEntry(&candidates[i]); candidates[i].Path == strings.TrimSuffix(path, "/")+candidate.suffix {
 			found = candidate
 			found.version = answer.Version
-			found.content = content.NewVersion(v.makeEntrySource(candidates[i].Path, &found), candidates[i].File.Extents)
+			found.content = content.NewFileVersion(v.makeEntrySource(candidates[i].Path, &found), &candidates[i].File)
 		}
 	}
 	found.version, found.readAt = answer.Version, startedAt

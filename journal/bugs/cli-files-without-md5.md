@@ -23,6 +23,9 @@ A [second reading](../second-reading.md), by a model, found that these had the s
 **Cost.** At a load average of about 220, a Go put of 64 MiB took 0.41 to 0.53 s instead of 0.24 to 0.30 s (`BenchmarkSequential`, three runs each).
 `cp` of 256 MiB onto a mount took 2.0, 1.4 and 1.4 s instead of 1.4, 0.6 and 1.0 s, in alternating runs.
 
+**Copies.** An independent test, by a model, found that `cp` within a mount shares ranges and writes nothing, so the copy had no MD5 (`s3_copy_within_mount_loses_md5`).
+A draft that is exactly one stored version now keeps that version's MD5, without a read (`TestFiles/CopyKeepsMD5`, `TestOnlyWholeCopyKeepsMD5`). A source with a hole does not qualify.
+
 **Open.** A large file has no MD5 if it was changed in place, written out of order or in several saves, stored by an earlier release, or uploaded in parts by another client than rclone, as in S3
 (`TestKnownBugLargeFileWithoutMD5CannotBeComparedByChecksum`). None of these options was built:
 

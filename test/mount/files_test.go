@@ -20,6 +20,7 @@ import (
 )
 
 var fileTests = map[string]func(*testing.T, *fixture){
+	"CopyKeepsMD5":     testCopyKeepsMD5,
 	"OpenSeesLastSave": testOpenSeesLastSave, "OpenFileKeepsVersion": testOpenFileKeepsVersion, "PartialSaveIsHidden": testPartialSaveIsHidden,
 	"RangeWrites": testRangeWrites, "Appends": testAppends, "Names": testNames, "Attributes": testAttributes,
 	"ImplicitDirectories": testImplicitDirectories, "LargeDirectory": testLargeDirectory, "Quota": testQuota, "Pruning": testPruning,

@@ -57,3 +57,33 @@ func TestFileThatIsWrittenInOrderHasItsMD5(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWholeCopyKeepsMD5(t *testing.T) {
+	const half, size = erasure.InlineLimit + 1, 2 * (erasure.InlineLimit + 1)
+	store, source := newTestSource(NewCache(2<<20, nil))
+	space, empty := &SpoolSpace{MaxMemoryBytes: 1 << 30}, NewVersion(source, nil)
+	saveData := func(seed int) *Version {
+		d := NewDraft(empty, store, space)
+		require.NoError(t, d.WriteAt(makeData(seed, size), 0))
+		saved, _ := saveDraft(t, d, empty)
+		return saved
+	}
+	original, other := saveData(1), saveData(2)
+	for name, change := range map[string]func(*Draft){
+		"whole":     func(d *Draft) { d.ShareRange(half, original, half, half) },
+		"shortened": func(d *Draft) { d.Truncate(half) },
+		"extended":  func(d *Draft) { d.Truncate(size + 1) },
+		"hole":      func(d *Draft) { d.PunchHole(1, 2) },
+		"last-hole": func(d *Draft) { d.PunchHole(half, size) },
+		"moved":     func(d *Draft) { d.ShareRange(half, original, 0, half) },
+		"mixed":     func(d *Draft) { d.ShareRange(half, other, half, half) },
+		"written":   func(d *Draft) { require.NoError(t, d.WriteAt([]byte{1}, 0)) },
+	} {
+		d := NewDraft(original, store, space)
+		change(d)
+		_, prepared := saveDraft(t, d, original)
+		etag := prepared.Body.Content.ETag
+		require.Equal(t, name == "whole", etag.PartCount == history.WholeFilePartCount, name)
+		require.Equal(t, name == "whole", etag.MD5 == md5.Sum(makeData(1, size)), name)
+	}
+}

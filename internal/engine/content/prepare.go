@@ -20,7 +20,8 @@ type Prepared struct {
 	// SharesContent means that a piece refers to the version that Prepare was given.
 	SharesContent bool
 
-	parts []part
+	parts  []part
+	md5Sum [md5.Size]byte
 	// bodyOffsets has the offset in Body of each segment that it includes.
 	bodyOffsets map[*segment]int64
 }
@@ -39,6 +40,9 @@ func (d *Draft) Prepare(ctx context.Context, shared *Version) (*Prepared, error)
 		return d.prepareInlineFile(ctx)
 	}
 	sum, hasMD5 := d.prefixMD5.findSum(d.size)
+	if !hasMD5 {
+		sum, hasMD5 = findCopiedMD5(pieces, d.size)
+	}
 	for _, found := range pieces {
 		if found.version != nil && found.version != shared {
 			if err := d.rewriteRange(ctx, found.start, found.end); err != nil {
@@ -59,8 +63,25 @@ func (d *Draft) Prepare(ctx context.Context, shared *Version) (*Prepared, error)
 	return prepared, err
 }
 
+// findCopiedMD5 returns the MD5 of a stored version, if pieces are all of it at its own offsets, and the draft has its size.
+func findCopiedMD5(pieces []piece, size int64) (sum [md5.Size]byte, isFound bool) {
+	var end int64
+	for _, found := range pieces {
+		if found.version == nil || found.version != pieces[0].version || found.start != end || found.sourceOffset != end {
+			return sum, false
+		}
+		end = found.end
+	}
+	if end == 0 || end != size || end != pieces[0].version.size {
+		return sum, false
+	}
+	sum = pieces[0].version.md5Sum
+	return sum, sum != [md5.Size]byte{}
+}
+
 // setMD5 makes sum, which is that of the whole content, the file's ETag.
 func (p *Prepared) setMD5(sum [md5.Size]byte) {
+	p.md5Sum = sum
 	if p.Body.Content.ETag = (history.ETag{MD5: sum}); p.Pieces != nil {
 		p.Body.Content.ETag.PartCount = history.WholeFilePartCount
 	}
@@ -178,6 +199,7 @@ func (p *Prepared) AddTo(m *engine.Mutation, change history.Change, attributes m
 // MakeVersion returns the content that the commit has saved, which reads from source.
 func (p *Prepared) MakeVersion(source Source) *Version {
 	saved := NewVersion(source, nil)
+	saved.md5Sum = p.md5Sum
 	for _, added := range p.parts {
 		saved.appendPart(added)
 	}

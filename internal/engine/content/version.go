@@ -3,6 +3,7 @@ package content
 
 import (
 	"context"
+	"crypto/md5"
 	"iter"
 	"sort"
 	"time"
@@ -27,6 +28,8 @@ type Version struct {
 	// parts are contiguous from offset 0, and correspond to the stored extents.
 	parts []part
 	size  int64
+	// md5Sum is that of the whole content, or zero if it is unknown.
+	md5Sum [md5.Size]byte
 }
 
 // part is an extent at an offset of its file.
@@ -42,6 +45,15 @@ func NewVersion(source Source, extents []history.Extent) *Version {
 	v := &Version{source: source, parts: make([]part, 0, len(extents))}
 	for _, extent := range extents {
 		v.appendPart(part{extent: extent})
+	}
+	return v
+}
+
+// NewFileVersion returns the content of file. A draft that equals it keeps its MD5.
+func NewFileVersion(source Source, file *history.File) *Version {
+	v := NewVersion(source, file.Extents)
+	if file.ETag.PartCount == 0 {
+		v.md5Sum = file.ETag.MD5
 	}
 	return v
 }
