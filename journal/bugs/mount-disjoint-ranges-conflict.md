@@ -20,7 +20,7 @@ These are single runs on a loaded machine.
 **Left.** If another process updates the file between a holder's lock and its first write, that write conflicts (`TestKnownBugDisjointLockedRangesConflict`). The mount no longer has the version that the holder has read, so it cannot compare the range.
 A lock does not advance the base of a descriptor with `O_WRONLY`, so those conflict too (`mount_write_only_disjoint_ranges_conflict`). Exempting a write within its exclusive range is untried.
 At first, such a save gave its process the merged version as its base, so its next whole save erased the colleague's change. An independent test found that. The save now gives no base (`RebaseHidesNoConflict`).
-Adjacent ranges merge into one that grows with each lock, and each size counts towards the 16 MiB, so many consecutive ranges can still conflict.
+Adjacent ranges merge into one that grows with each lock, and each size counts towards the 16 MiB, so many consecutive ranges can still conflict (`mount_adjacent_locked_ranges_conflict`, in the same expected-failure test). Counting the union of the ranges is untried.
 
 **Test.** `TestLocks/DisjointRanges` and `UnlockReportsSharedConflict`, which failed before, and `RebaseHidesNoConflict`.
 

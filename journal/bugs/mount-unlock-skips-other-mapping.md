@@ -12,4 +12,4 @@ Found by an independent test of the mount, by a model.
 
 **Cost.** Those files lose their cached pages at the unlock.
 
-**Regression.** At first, 256 closes of lock files at once hung the mount (`mount_closes_of_lock_files_deadlock_with_mappings`, by a second independent test). Each release waited for a page's write, for which the kernel had no background request left. A release that ends a lock is now answered at once. Only that script tests it.
+**Regression.** At first, 256 closes of lock files at once hung the mount (`mount_closes_of_lock_files_deadlock_with_mappings`, by a second independent test). Each release waited for a page's write, for which the kernel had no background request left. A release that ends a lock is now answered at once. `TestLocks/ConcurrentReleasesSaveMapping` queues 270 releases on a paused mount, and deadlocks without that.

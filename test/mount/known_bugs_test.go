@@ -118,4 +118,14 @@ func TestKnownBugDisjointLockedRangesConflict(t *testing.T) {
 	require.NoError(t, writeLockedRange(writeOnly, "aa", 0))
 	require.NoError(t, writeLockedRange(f.second.openFile("tiles", os.O_WRONLY), "bb", 2))
 	require.ErrorIs(t, writeLockedRange(writeOnly, "cc", 4), unix.ESTALE, "the bug is fixed: remove the known issue")
+
+	const tileSize, tileCount = 64 << 10, 24
+	f.PutFile("frame", make([]byte, (tileCount+1)*tileSize))
+	adjacent := f.first.openFile("frame", os.O_RDWR)
+	for offset := int64(0); offset < tileCount*tileSize; offset += tileSize {
+		require.NoError(t, lockRange(adjacent, unix.F_WRLCK, offset, tileSize))
+		writeTextAt(t, adjacent, "a", offset)
+	}
+	require.NoError(t, writeLockedRange(f.second.openFile("frame", os.O_RDWR), "b", tileCount*tileSize))
+	require.ErrorIs(t, lockRange(adjacent, unix.F_UNLCK, 0, 0), unix.ESTALE, "the bug is fixed: remove the known issue")
 }

@@ -34,6 +34,7 @@ func TestLocks(t *testing.T) {
 		"LocksGiveCurrentSize": testLocksGiveCurrentSize, "LockSetsSizeWithoutStat": testLockSetsSizeWithoutStat,
 		"MappedWriteBesideIdleMapping": testMappedWriteBesideIdleMapping, "DisjointRanges": testDisjointRanges,
 		"RebaseHidesNoConflict": testRebaseHidesNoConflict, "UnlockReportsSharedConflict": testUnlockReportsSharedConflict,
+		"ConcurrentReleasesSaveMapping": testConcurrentReleasesSaveMapping, "UnlocksKeepTruncatedSize": testUnlocksKeepTruncatedSize,
 	})
 }
 
