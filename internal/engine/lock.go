@@ -55,9 +55,6 @@ type Lock struct {
 	// releasedSequence is the last firstSequence until the members confirm that the lock was held up to its release, and then 0.
 	releasedSequence atomic.Uint64
 
-	// heldRanges is a copy of ranges that needs no wait for a request.
-	heldRanges atomic.Pointer[[]history.LockRange]
-
 	// mutex is held during each request, and guards the fields below.
 	mutex    *semaphore.Weighted
 	sequence uint64
@@ -87,14 +84,6 @@ func (h *Handle) RestoreLock(condition history.Condition) *Lock {
 func (l *Lock) GetCondition() (condition history.Condition, isHeld bool) {
 	sequence := l.firstSequence.Load()
 	return history.Condition{Kind: history.ConditionLease, FileID: l.options.FileID, Lease: l.lease, Version: sequence}, sequence != 0
-}
-
-// GetRanges returns what the lock held after its last request. The caller must not modify it.
-func (l *Lock) GetRanges() []history.LockRange {
-	if ranges := l.heldRanges.Load(); ranges != nil {
-		return *ranges
-	}
-	return nil
 }
 
 // FindFence returns the condition for a change that began under the lock. It waits for a release in progress.
@@ -252,7 +241,6 @@ func (l *Lock) changeRanges(ctx context.Context, change func([]history.LockRange
 	} else if !errors.Is(err, ErrLocked) && !errors.Is(err, ErrInvalid) {
 		l.ranges = intersectLockRanges(l.ranges, ranges)
 	}
-	l.heldRanges.Store(new(l.ranges))
 	switch {
 	case errors.Is(err, ErrLockLost):
 		if l.options.OnLost != nil {

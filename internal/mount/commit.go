@@ -43,7 +43,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 		return f.commitConflictCopy(ctx, n)
 	}
 	if f.runLocked(n.applyOwnerBase); !e.isOutdated || e.size == 0 && n.entry.size == 0 {
-		commit := f.commitLockedEdit
+		commit := f.commitIfUnchanged
 		if e.isAppend && e.size > 0 {
 			commit = f.commitAppend
 		}
@@ -187,7 +187,7 @@ func (f *fileSystem) applySave(n *node, result *history.Result, prepared *conten
 	if e.isAppend {
 		n.entry.appendBase = previous.appendBase
 		n.volume.bases.recordAppend(n.getPath(), e.saver, &previous, n.entry.stamp)
-	} else if !e.hasUnseenChanges {
+	} else {
 		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, &n.entry)
 		if e.isRedirected {
 			n.volume.bases.recordRedirection(n.getPath(), e.saver)

@@ -51,7 +51,6 @@ type edit struct {
 	writers map[int]bool
 	appendState
 	editLocks
-	lockedRanges
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated bool
 	// isPartial means that the draft has lost its unchanged ranges, so it can only be a conflict copy.
@@ -159,8 +158,8 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 			go f.invalidatePages(n)
 		}
 	}
-	// The pages of a mapping belong to the trunk, so they may have the other user's bytes. Those from before a rebase lack another mount's.
-	if (n.trunk != nil || n.hasRebasedPages) && change.isMapped() || change.undoesOtherChange(h) {
+	// The pages of a mapping belong to the trunk, so they may have the other user's bytes.
+	if n.trunk != nil && change.isMapped() || change.undoesOtherChange(h) {
 		n.edit.isOutdated = true
 	}
 	h.hasPendingTruncation, h.readEdit = false, nil
@@ -219,7 +218,6 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	} else {
 		f.scheduleAppends(n, e)
 	}
-	e.recordLockedRange(h, &change)
 	if e.bindEdit(h, &change); change.isMapped() {
 		e.bindMappedWrite(h, &change)
 	}

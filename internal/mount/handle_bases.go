@@ -174,8 +174,6 @@ func (f *fileSystem) advanceHandles(n *node, e *edit, previous stamp) {
 		case h.opener.userID != e.saver.userID:
 			h.isUnread, h.isSuperseded = h.isReadable && h.isWritable, h.isSuperseded || h.base == previous
 			hasSupersededReader = hasSupersededReader || h.isUnread
-		case h.changedEdit == e && e.hasUnseenChanges:
-			h.base, h.isUnread = unknownBase, h.isReadable
 		case h.changedEdit == e && !e.isAppend:
 			h.base, h.isUnread, h.isSuperseded = n.entry.stamp, false, false
 		case h.base == previous:

@@ -81,7 +81,7 @@ func (f *fileSystem) updateKernel(ctx context.Context, n *node, isForced bool) e
 	n.attributeMutex.Unlock()
 	f.runLocked(func() {
 		if n.adoptionCount == adoptionCount {
-			n.hasOutdatedPages, n.hasGrown, n.hasRebasedPages = false, false, false
+			n.hasOutdatedPages, n.hasGrown = false, false
 		}
 	})
 	return nil

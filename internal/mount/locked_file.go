@@ -123,17 +123,19 @@ func (f *fileSystem) collectGuardedMappings(n *node, l *ownedLock) {
 	}
 }
 
-// collectUnlessLocked leaves another file that the holder of l has locked to that lock's release. Its thread may be asking for the size.
+// collectUnlessLocked leaves another file that l's holder has locked to that lock's release, if its thread may be asking for the size.
 func (f *fileSystem) collectUnlessLocked(n *node, l *ownedLock) {
 	n.refreshMutex.Lock()
 	defer n.refreshMutex.Unlock()
 	var isLocked bool
 	f.runLocked(func() {
+		// A lock sets a size that has grown without the kernel's request.
+		mayHaveLargerSize := !n.shrunkAt.IsZero() || len(n.listInodes()) > 1
 		for _, other := range n.volume.locks {
 			_, isHeld := other.GetCondition()
 			isOtherFile := other.key.fileID == n.entry.fileID && other.key.fileID != l.key.fileID
 			// The release of a shared lock collects nothing.
-			mayNeedSize := other.wasExclusive || time.Since(n.shrunkAt) < cacheTimeout
+			mayNeedSize := other.wasExclusive && mayHaveLargerSize || time.Since(n.shrunkAt) < cacheTimeout
 			isLocked = isLocked || isHeld && isOtherFile && mayNeedSize && l.holder.isCaller(other.holder.opener)
 		}
 	})
@@ -241,10 +243,6 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 		f.invalidatePages(n)
 	}
 	if err := n.acquireLock(ctx); err != nil {
-		return err
-	}
-	if _, err := f.rebaseLockedEdit(ctx, n, &current); err != nil {
-		n.releaseLock()
 		return err
 	}
 	var hasOthersEdit, needsEmptyCache bool

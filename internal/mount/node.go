@@ -61,8 +61,6 @@ type node struct {
 	hasOutdatedPages bool
 	// hasAdoptedVersion means that the node has ever taken another mount's version, and hasOutdatedSize that no open has followed.
 	hasAdoptedVersion, hasOutdatedSize bool
-	// hasRebasedPages means that a mapping may have changed such pages.
-	hasRebasedPages bool
 	kernelSize
 	// hasPages means that the kernel may have cached some of the content.
 	hasPages bool

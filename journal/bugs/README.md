@@ -164,7 +164,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A full cache disk and a restart hid a conflict](mount-full-cache-loses-bases.md)
 - [A copy of another user's log had an outdated base](mount-read-of-appends-is-outdated.md)
 - [A lock left the kernel with the earlier size of its file](mount-lock-leaves-earlier-size.md)
-- [Changes to disjoint locked ranges conflicted](mount-disjoint-ranges-conflict.md)
+- [An unlock succeeded although its writes were in a conflict copy](mount-unlock-hides-shared-conflict.md)
 - [A mapped write counted for another process](mount-mapped-write-has-another-writer.md)
 - [A mapping erased a write through its process's other descriptor](mount-mapping-erases-joined-write.md)
 - [A descriptor that was opened under a lock missed its holder's writes](mount-open-under-lock-is-not-joined.md)
@@ -386,6 +386,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [With a revoked key, a mount of all allocations reported them as absent](revoked-key-saw-absent-allocations.md)
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [An open file is pruned after its replacement](open-mount-open-file-is-pruned.md)
+- Open: [Changes to disjoint locked ranges conflict](open-mount-disjoint-ranges-conflict.md)
+- Open: [An unlock skips the mapping of a locked file that was shortened](open-mount-unlock-skips-shortened-mapping.md)
 - Open: [An unlock publishes an unrelated, incomplete file](open-mount-unlock-publishes-unrelated-file.md)
 - Open: [An open fails in a directory that is replaced twice during the call](open-mount-swapped-directory-is-stale.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)

@@ -9,7 +9,7 @@ The authors and testers of earlier fixes, all models, had reported these without
 | An `RWF_DSYNC` append above 1 MiB is saved in parts | [Fixed](mount-long-writev-append-is-split.md) |
 | A full cache disk and a restart lose bases | [Fixed](mount-full-cache-loses-bases.md) |
 | A full cache disk refuses each lock | [Fixed](mount-full-cache-refuses-locks.md) |
-| Two mounts that change disjoint locked ranges at once conflict | [Mostly fixed](mount-disjoint-ranges-conflict.md) |
+| Two mounts that change disjoint locked ranges at once conflict | [Open; a fix was reverted](open-mount-disjoint-ranges-conflict.md) |
 | A direct read misses appends | Not run again. Such a read at the end of the file refreshes the size (`followAppends`) |
 | `hidepid` has only a unit test | Tried once with `hidepid=2` and a mount without `CAP_SYS_PTRACE`: an outdated editor got its conflict, and a new process could save |
 | The invalidation after a direct write on Linux 6.6 to 6.18 | Not tried, because no such kernel was available |

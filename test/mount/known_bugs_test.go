@@ -102,30 +102,31 @@ func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
 }
 
 func TestKnownBugDisjointLockedRangesConflict(t *testing.T) {
-	requirePrograms(t, "python3")
 	f := newFixture(t, startCluster(t))
-	f.PutFile("file", []byte("......"))
-	ours, runInChild := f.first.openFile("file", os.O_RDWR), f.first.mapInChild("file")
-	require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
-	require.NoError(t, writeLockedRange(f.second.openFile("file", os.O_RDWR), "bb", 2))
-	runInChild("fcntl.lockf(descriptor, fcntl.LOCK_EX, 2, 4)")
+	f.PutFile("file", []byte("...."))
+	ours, theirs := f.first.openFile("file", os.O_RDWR), f.second.openFile("file", os.O_RDWR)
+	require.NoError(t, errors.Join(lockRange(ours, unix.F_WRLCK, 0, 2), lockRange(theirs, unix.F_WRLCK, 2, 2)))
 	writeTextAt(t, ours, "aa", 0)
+	writeTextAt(t, theirs, "bb", 2)
+	require.NoError(t, lockRange(theirs, unix.F_UNLCK, 2, 2))
 	require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 2), unix.ESTALE, "the bug is fixed: remove the known issue")
-	f.RequireFile("file", []byte("..bb.."))
-	require.Equal(t, []string{"aabb.."}, f.second.readConflictCopies())
+	f.RequireFile("file", []byte("..bb"))
+	require.Equal(t, []string{"aa.."}, f.second.readConflictCopies())
+}
 
-	writeOnly := f.first.openFile("tiles", os.O_WRONLY|os.O_CREATE)
-	require.NoError(t, writeLockedRange(writeOnly, "aa", 0))
-	require.NoError(t, writeLockedRange(f.second.openFile("tiles", os.O_WRONLY), "bb", 2))
-	require.ErrorIs(t, writeLockedRange(writeOnly, "cc", 4), unix.ESTALE, "the bug is fixed: remove the known issue")
-
-	const tileSize, tileCount = 64 << 10, 24
-	f.PutFile("frame", make([]byte, (tileCount+1)*tileSize))
-	adjacent := f.first.openFile("frame", os.O_RDWR)
-	for offset := int64(0); offset < tileCount*tileSize; offset += tileSize {
-		require.NoError(t, lockRange(adjacent, unix.F_WRLCK, offset, tileSize))
-		writeTextAt(t, adjacent, "a", offset)
-	}
-	require.NoError(t, writeLockedRange(f.second.openFile("frame", os.O_RDWR), "b", tileCount*tileSize))
-	require.ErrorIs(t, lockRange(adjacent, unix.F_UNLCK, 0, 0), unix.ESTALE, "the bug is fixed: remove the known issue")
+// The kernel may write the page at any time, so only a skip reports the result.
+func TestKnownBugUnlockSkipsMappingOfShortenedFile(t *testing.T) {
+	f := newFixture(t, startCluster(t))
+	f.PutFile("counter", []byte("0..."))
+	lock := f.first.openFile("lock", os.O_RDONLY|os.O_CREATE)
+	require.NoError(t, lockFile(lock, unix.LOCK_EX))
+	counter := f.first.openFile("counter", os.O_RDWR)
+	require.NoError(t, os.Truncate(f.second.getPath("counter"), 1))
+	require.NoError(t, lockFile(counter, unix.LOCK_EX))
+	copy(mapFile(t, counter, 1), "1")
+	require.NoError(t, lockFile(lock, unix.LOCK_UN))
+	content := f.second.readFile("counter")
+	require.NoError(t, lockFile(counter, unix.LOCK_UN))
+	f.RequireFile("counter", []byte("1"))
+	t.Skipf("expected failure: the mapping has 1, and the next holder reads %s", content)
 }

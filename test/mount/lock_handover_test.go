@@ -84,6 +84,16 @@ func testUnlockSavesOtherMapping(t *testing.T, f *fixture) {
 		require.NoError(t, lockFile(lock, unix.LOCK_UN))
 	})
 	f.RequireFile("counter", []byte("1"))
+
+	f.PutFile("locked", []byte("0"))
+	require.NoError(t, lockFile(lock, unix.LOCK_EX))
+	locked := f.first.openFile("locked", os.O_RDWR)
+	require.NoError(t, lockRange(locked, unix.F_WRLCK, 8, 1))
+	runWithoutFork(func() {
+		copy(mapFile(t, locked, 1), "1")
+		require.NoError(t, lockFile(lock, unix.LOCK_UN))
+	})
+	f.RequireFile("locked", []byte("1"))
 }
 
 // testMappingKeepsOtherWrites opens a file before and after another mount's save, so that it has two inodes.

@@ -20,35 +20,12 @@ func writeLockedRange(file *os.File, text string, offset int64) error {
 	return cmp.Or(err, lockRange(file, unix.F_UNLCK, offset, int64(len(text))))
 }
 
-func testDisjointRanges(t *testing.T, f *fixture) {
-	for name, padding := range map[string]string{"small": "", "large": makeText("padding", 1<<20)} {
-		f.PutFile(name, []byte("......"+padding))
-		ours, theirs := f.first.openFile(name, os.O_RDWR), f.second.openFile(name, os.O_RDWR)
-		require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
-		writeTextAt(t, ours, "a", 0)
-		require.NoError(t, writeLockedRange(theirs, "bb", 2))
-		require.NoError(t, lockRange(ours, unix.F_UNLCK, 0, 2))
-		f.RequireFile(name, []byte("a.bb.."+padding))
-
-		// A further lock moves the unsaved changes too, and gives the new size.
-		require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
-		writeTextAt(t, ours, "AA", 0)
-		end := int64(len("......" + padding))
-		require.NoError(t, cmp.Or(writeLockedRange(theirs, "cc", 4), writeLockedRange(theirs, "end", end)))
-		require.NoError(t, lockRange(ours, unix.F_WRLCK, 4, 2))
-		require.Equal(t, "AAbbcc", readStart(ours)[:6])
-		writeTextAt(t, ours, "C", 4)
-		require.NoError(t, ours.Close())
-		f.RequireFile(name, []byte("AAbbCc"+padding+"end"))
-	}
-	require.Empty(t, f.second.readConflictCopies())
-}
-
-func testRebaseHidesNoConflict(t *testing.T, f *fixture) {
+func testLockedRangeHidesNoConflict(t *testing.T, f *fixture) {
 	for name, overlap := range map[string]struct {
 		lockLength, offset int64
 		theirContent       string
 	}{
+		"other-range":   {2, 0, "..bb"},
 		"changed-range": {2, 0, ".b.."}, "shortened": {2, 0, "..b"}, "unlocked-write": {2, 2, "...b"}, "whole-file": {0, 0, "...b"},
 	} {
 		f.PutFile(name, []byte("...."))
@@ -60,15 +37,6 @@ func testRebaseHidesNoConflict(t *testing.T, f *fixture) {
 		require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 0), syscall.ESTALE, name)
 		f.RequireFile(name, []byte(overlap.theirContent))
 	}
-
-	f.PutFile("document", []byte("...."))
-	ours := f.first.openFile("document", os.O_RDWR)
-	require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2))
-	writeTextAt(t, ours, "aa", 0)
-	f.second.writeFile("document", "..bb")
-	require.NoError(t, lockRange(ours, unix.F_UNLCK, 0, 2))
-	require.ErrorIs(t, saveInPlace(f.first.getPath("document"), "aa.."), syscall.ESTALE)
-	f.RequireFile("document", []byte("aabb"))
 }
 
 func testUnlockReportsSharedConflict(t *testing.T, f *fixture) {

@@ -32,8 +32,8 @@ func TestLocks(t *testing.T) {
 		"WaiterReadsNoRefusedSave": testWaiterReadsNoRefusedSave, "UnlockSavesOtherMapping": testUnlockSavesOtherMapping,
 		"MappingKeepsOtherWrites": testMappingKeepsOtherWrites, "OpenUnderLockIsJoined": testOpenUnderLockIsJoined,
 		"LocksGiveCurrentSize": testLocksGiveCurrentSize, "LockSetsSizeWithoutStat": testLockSetsSizeWithoutStat,
-		"MappedWriteBesideIdleMapping": testMappedWriteBesideIdleMapping, "DisjointRanges": testDisjointRanges,
-		"RebaseHidesNoConflict": testRebaseHidesNoConflict, "UnlockReportsSharedConflict": testUnlockReportsSharedConflict,
+		"MappedWriteBesideIdleMapping": testMappedWriteBesideIdleMapping,
+		"LockedRangeHidesNoConflict":   testLockedRangeHidesNoConflict, "UnlockReportsSharedConflict": testUnlockReportsSharedConflict,
 		"ConcurrentReleasesSaveMapping": testConcurrentReleasesSaveMapping, "UnlocksKeepTruncatedSize": testUnlocksKeepTruncatedSize,
 	})
 }
