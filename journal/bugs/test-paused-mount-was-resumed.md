@@ -10,3 +10,8 @@ A test under `nohup` whose launcher exits during the pause reproduces that. How 
 **Fix.** Each mount of a test has its own session. The test also waits until the mount has stopped.
 
 **Test.** In that reproduction the mount ran again before the fix, and stays stopped with it.
+
+## A signal interrupted a test's append
+
+`TestKnownBugUntracedCallIsMisjudged` once failed with `EINTR` at a load average of 500. A signal may end a request that has waited for a second, and a Go process gets SIGURG and SIGCHLD at any time.
+A repetition could store a part of the record twice, so `appendLongRecords` blocks those signals during its calls.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -35,6 +36,18 @@ func testCreationBelowReplacedDirectory(t *testing.T, f *fixture) {
 	require.DirExists(t, f.second.getPath("c/frames/frames"))
 }
 
+// runWithoutSignals blocks the signals of the runtime and of exited children, which end a request with EINTR after a second.
+func runWithoutSignals(call func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var blocked, previous unix.Sigset_t
+	blocked.Val[0] = 1<<(unix.SIGURG-1) | 1<<(unix.SIGCHLD-1)
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous); err != nil {
+		return err
+	}
+	return cmp.Or(call(), unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil))
+}
+
 // appendLongRecords returns the number of torn records after concurrent appends on two mounts, each of which is one call of appendRecord.
 func appendLongRecords(f *fixture, mounts [2]*mount, name string, appendRecord func(descriptor int, letter byte) error) (tornCount int) {
 	const writerCount, recordCount = 6, 8
@@ -47,7 +60,8 @@ func appendLongRecords(f *fixture, mounts [2]*mount, name string, appendRecord f
 				if err != nil {
 					return err
 				}
-				if err = cmp.Or(appendRecord(int(file.Fd()), byte('a'+index)), file.Close()); err != nil {
+				err = runWithoutSignals(func() error { return cmp.Or(appendRecord(int(file.Fd()), byte('a'+index)), file.Close()) })
+				if err != nil {
 					return err
 				}
 			}
