@@ -387,6 +387,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [An open file is pruned after its replacement](open-mount-open-file-is-pruned.md)
 - Open: [Changes to disjoint locked ranges conflict](open-mount-disjoint-ranges-conflict.md)
+- Open: [A lock that cannot update a file keeps its earlier size](open-mount-unrefreshed-lock-keeps-size.md)
 - Open: [An unlock skips the mapping of a locked file that was shortened](open-mount-unlock-skips-shortened-mapping.md)
 - Open: [An unlock publishes an unrelated, incomplete file](open-mount-unlock-publishes-unrelated-file.md)
 - Open: [An open fails in a directory that is replaced twice during the call](open-mount-swapped-directory-is-stale.md)

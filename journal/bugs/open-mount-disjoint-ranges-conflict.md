@@ -22,7 +22,7 @@ It still refused descriptors with `O_WRONLY`, many adjacent ranges, and a write 
 | Script | Loss |
 |---|---|
 | `mount_rebased_save_hides_colleagues_save` | The writer got the merged version as its base, so its next whole save erased the colleague's change |
-| `mount_other_process_lock_hides_colleagues_save` | After the repair of that, the same followed a rebase by another process's lock |
+| `mount_other_process_lock_hides_colleagues_save`, `mount_readers_lock_hides_colleagues_save`, `mount_lock_rebase_gives_unread_base` | After the repair of that, the same followed a rebase by a lock, also another process's |
 | `mount_read_after_rebased_save_mixes_versions` | `fsync` returned before the kernel had dropped its pages. A read mixed two versions, and gave a base |
 
 A refusal is better than those. A new attempt must give no writer a base for bytes that it has not read, and drop the kernel's pages before the save's reply.

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -21,6 +22,7 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugLockBesideEdit":  testKnownBugFreeLockIsRefusedBesideAnOutdatedEdit,
 	"KnownBugSpareLocks":      testKnownBugFullCacheDiskLimitsLocks,
 	"KnownBugRefusedRename":   testKnownBugRefusedRenameStoresAMarker,
+	"KnownBugUnrefreshedSize": testKnownBugLockBesideOwnEditKeepsEarlierSize,
 }
 
 func testKnownBugSuccessorOfARenamedDirectoryHasUnequalInodes(t *testing.T, f *fixture) {
@@ -62,6 +64,18 @@ func testKnownBugFreeLockIsRefusedBesideAnOutdatedEdit(t *testing.T, f *fixture)
 	runInChild("os.pwrite(descriptor, b'aa', 0)")
 	require.NoError(t, writeLockedRange(f.second.openFile("file", os.O_RDWR), "bb", 2))
 	require.ErrorIs(t, lockRange(ours, unix.F_RDLCK, 4, 2), unix.ESTALE, "the bug is fixed: remove the known issue")
+}
+
+func testKnownBugLockBesideOwnEditKeepsEarlierSize(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("...."))
+	runWithoutFork(func() {
+		ours := f.first.openFile("file", os.O_RDWR)
+		writeTextAt(t, ours, "aa", 0)
+		f.second.writeFile("file", "....bb")
+		require.NoError(t, lockRange(ours, unix.F_RDLCK, 4, 2))
+		_, err := ours.ReadAt(make([]byte, 2), 4)
+		require.ErrorIs(t, err, io.EOF, "the bug is fixed: remove the known issue")
+	})
 }
 
 func testKnownBugFullCacheDiskLimitsLocks(t *testing.T, f *fixture) {
