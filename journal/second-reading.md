@@ -47,7 +47,7 @@ Another model that wrote none of the code read these, and ran none. The omitted 
 | The scripts `mount_delete_fails_on_full_nodes`, `mount_sparse_save_fills_holes` and `stress_random_writes_make_close_download_file_many_times` | Deleted expected failures | They are fixed | Yes. The first has a test with real processes, and the others unit tests; the bound on downloads fell from six times the file to once |
 | `checkReadResult`, and the watch and repetition tests | They got the cases of the previous table back | Yes | Stricter |
 
-### From a80a3508 to b3be89b8
+### From a80a3508 to b4b7eb7b
 
 A third model read these. The omitted files only gained cases, followed a signature, or turned an expected failure into an ordinary test. The diff has no feature and no speed work: its one new option, `SkipMD5`, gives back the former default of a fix.
 
@@ -81,6 +81,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A merge into a younger working copy | [A change time would doubt fresh copies](bugs/open-merge-into-younger-copy.md) | **Fix left.** The entry names the birth time of the database, which is untried |
 | `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
 | ffmpeg's frames are reordered | [They equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound for a proxy, after measurements, and for a pause, after [a partial fix](bugs/frame-at-paused-gateway.md). The round trip already [bounds the error of unequal clocks](gateways-ask-each-other.md) |
+| `put -` as PID 1 misses an early signal | [A discarded signal leaves no trace](bugs/open-early-signal-misses-pid-1.md) | Sound. Only refusing every stream as PID 1 would prevent it |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
 | Disjoint locked ranges conflict | [The mount no longer has the version that the holder has read](bugs/mount-disjoint-ranges-conflict.md) | **Fix left.** Record that version with each lock. The entry itself calls the exemption for `O_WRONLY` untried |
 | A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | Sound, after a real attempt that narrowed it |
