@@ -47,7 +47,7 @@ Another model that wrote none of the code read these, and ran none. The omitted 
 | The scripts `mount_delete_fails_on_full_nodes`, `mount_sparse_save_fills_holes` and `stress_random_writes_make_close_download_file_many_times` | Deleted expected failures | They are fixed | Yes. The first has a test with real processes, and the others unit tests; the bound on downloads fell from six times the file to once |
 | `checkReadResult`, and the watch and repetition tests | They got the cases of the previous table back | Yes | Stricter |
 
-### From a80a3508 to b4b7eb7b
+### From a80a3508 to 42c80b89
 
 A third model read these. The omitted files only gained cases, followed a signature, or turned an expected failure into an ordinary test. The diff has no feature and no speed work: its one new option, `SkipMD5`, gives back the former default of a fix.
 
@@ -57,6 +57,8 @@ A third model read these. The omitted files only gained cases, followed a signat
 | The conflict model's `trustsOldDisks` | It was combined with `trustsRestarts`, which fails by itself | **Weaker, and restored.** It fails alone too |
 | `TestRandomFaults` | It accepts `EIO` from a killed mount that logged no error | **Slightly weaker,** but [the kernel gives that](flaky-tests.md#eio-from-a-killed-mount). It hides only an unlogged `EIO` of an operation that overlaps the kill, whose word may still be stored at most once |
 | `.ci/run` | etcd's `ioutil` has no race detector | **Weaker** for that package alone, whose [race no caller can prevent](bugs/refused-snapshot-races.md) |
+| `appendLongRecords` | It blocks SIGURG and SIGCHLD | The same assertions. The manual allows the [`EINTR` that they caused](bugs/test-paused-mount-was-resumed.md#a-signal-interrupted-a-tests-append), but no long append now meets those signals |
+| `testDisjointRanges` | It went with its reverted fix | The earlier expected failure is back, and `LockedRangeHidesNoConflict` gained the case |
 | `TestStoreAccessesOfAPut` | Its blob IDs are secret, like those of this release | The same counts. [A guessable ID costs more](bugs/guessable-blob-from-before-grant.md), which no test bounds |
 | `SignalWaitsForTheOutcome` | It no longer calls a deleted function | As strict. `TestSignalIsNoticedBeforeItsHandlerRuns` checks that the handlers are restored |
 | The fault test's `SkipMD5` | It follows the inverted option | The same values get an MD5 |
@@ -83,7 +85,9 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | ffmpeg's frames are reordered | [They equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound for a proxy, after measurements, and for a pause, after [a partial fix](bugs/frame-at-paused-gateway.md). The round trip already [bounds the error of unequal clocks](gateways-ask-each-other.md) |
 | `put -` as PID 1 misses an early signal | [A discarded signal leaves no trace](bugs/open-early-signal-misses-pid-1.md) | Sound. Only refusing every stream as PID 1 would prevent it |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
-| Disjoint locked ranges conflict | [The mount no longer has the version that the holder has read](bugs/mount-disjoint-ranges-conflict.md) | **Fix left.** Record that version with each lock. The entry itself calls the exemption for `O_WRONLY` untried |
+| Disjoint locked ranges conflict | [A rebase caused three losses, and was reverted](bugs/open-mount-disjoint-ranges-conflict.md) | Sound, after a real attempt. It is a refusal |
+| A lock beside unsaved changes keeps the earlier size | [None](bugs/open-mount-unrefreshed-lock-keeps-size.md) | **Fix left.** The entry names a failed `GETATTR`. The lock itself could also get `ESTALE`, since the save must conflict |
+| An unlock skips the mapping of a shortened file | [An invalidation can discard the smaller size](bugs/open-mount-unlock-skips-shortened-mapping.md) | **Fix left,** after a partial one. The lock file's lock could last until the mapped file's own unlock has saved it, at the risk of long waits |
 | A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | Sound, after a real attempt that narrowed it |
 | An unlock publishes an unrelated file | [A lock file and its data make the same calls](bugs/open-mount-unlock-publishes-unrelated-file.md) | Sound, after a partial fix |
 | Cached pages outlast a lock on a replaced file | [Only failing the lock would prevent it](bugs/mount-broken-lock-reads-later-version.md) | **Fix left.** While that lock is held, the mount could give `ESTALE` to the other process's reads too, so that nothing fills the pages |
