@@ -138,6 +138,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
 | [independent-test-placement](independent-test-placement.md) | An attempt to make a recovery of the controllers lose data | Current |
 | [independent-test-snapshots](independent-test-snapshots.md) | An attempt to break snapshots and watches | Current |
+| [independent-test-write-path](independent-test-write-path.md) | A third recorded check, and an attempt to break the fixes for slow links and appends | Record |
 | [independent-test-locked-ranges](independent-test-locked-ranges.md) | An attempt to break the merging of locked ranges, which was then reverted | Record |
 | [independent-test-checksums](independent-test-checksums.md) | An attempt to break MD5 by default, repetitions and the second detection of merges | Record |
 | [independent-test-mount-sizes](independent-test-mount-sizes.md) | An attempt to break the fixes of the mount's locks and mappings | Record |
