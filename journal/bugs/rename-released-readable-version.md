@@ -32,11 +32,24 @@ It also kept only directly overwritten versions, which missed an editor that sav
 - Before format 4, a rename that expired counted as a deletion. A prune that must keep replaced files now waits there while any rename is above the horizon, and has the condition that no write followed that search.
   If the cluster version is 4 and nobody writes, the collector upgrades the allocation with an empty prune.
 
-**What remains.** A member that still runs the format 3 release prunes by that release's rule, and a batch of format 3 records no such extents. A version that only a deleted snapshot has kept is released if the rename has already expired.
-The last two have the expected-failure tests `TestKnownBugFormat3BatchThatWritesAndRenamesALostFileReleasesItsEarlierVersion` and `TestKnownBugDeletedSnapshotReleasesTheLastReadableVersionOfARenamedFile`. The first has none, because the tests of pruning run only this release.
+**Two more gaps,** which expected-failure tests confirmed:
 
-**Tests.** Those of `moved_files_test.go` and `early_renames_test.go` in `internal/node/gc`, and the mutants `batch-moves-unrecorded-file`, `format-3-prunes-rename`, `rename-overtakes-prune`, `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
+- A version that only a snapshot kept was released with that snapshot if the rename had expired, because neither the batch's record nor the moved file remained.
+  Now the release of a renamed path's last file stores the moved extents in the last file that remains there, which passes them on when it is released (`preserveRename`). Any order of deleting the snapshots works.
+  Keeping the moved file itself was rejected: its references would hold replaced content for the snapshot's lifetime. So was waiting for 8 complete members, which a spread allocation cannot establish.
+- For a batch of format 3 that writes and renames, the prune now derives the extents from the file that the batch left at the rename's target (`loadOldFile`).
+
+**What remains.** Except for the last, these need a rename from before cluster version 4.
+
+- A member that still runs the format 3 release prunes by that release's rule. That has no test, because the tests of pruning run only this release.
+- A rename that expired in format 3 has left no record, so its source equals a deleted path: `TestKnownBugRenameThatExpiredInFormat3ProtectsNoPinnedVersion`.
+- A batch of format 3 that writes and renames protects only the version that it replaced: `TestKnownBugFormat3BatchThatWritesAndRenamesKeepsOnlyTheReplacedVersion`. For earlier ones, each step of a prune would decode the later batch of every deleted path, which was rejected without a measurement.
+  If that batch renames one path twice, only the first target counts.
+- By reading: the recorded extents are those at the rename. If the target is replaced, the moved content is released on 8 holders of the replacement, and that is lost later, a deleted snapshot's version at the source is released.
+
+**Tests.** Those of `moved_files_test.go`, `early_renames_test.go` and `snapshots_test.go` in `internal/node/gc`, and the mutants `pinned-file-outlasts-rename`, `pinned-moved-file-records-no-rename`, `format-3-batch-moves-unrecorded-file`, `batch-moves-unrecorded-file`, `format-3-prunes-rename`, `rename-overtakes-prune`, `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
 
 **Cost.** In a spread allocation, or with fewer than 8 complete members, a prune makes one range scan for each file of a path that no longer exists. With three members down, the overwritten versions of a renamed file stay, like those of any other, and so do the files that passed through the same temporary name before it.
 A copy or a snapshot of a lost file keeps them too, and so does its deletion until that expires. A pass that reads all references delays the next by 0.1 ms for each file.
 Until the cluster version is 4, an allocation that is spread, has a lost file, or has fewer than 8 complete members is not pruned while it has a rename or is written without a pause. The status names that wait.
+With a snapshot, the release of a file at an absent path reads its batch's record, and that of a renamed one makes two range scans and may rewrite one earlier file. The record is also read for a path's last file without 8 complete members, or in a spread allocation.

@@ -14,7 +14,7 @@ var _ = registerMutants([]mutant{
 	{"prune-releases-moved-file", renamedLostFileTest, []edit{
 		{"replication/history/moved_files.go", "return a.keepMovedFile(path, version)", "return false"},
 	}},
-	{"batch-moves-unrecorded-file", "internal/node/gc.TestDeletionOfAFileThatOneBatchWroteAndRenamedReleasesItsEarlierVersion", []edit{
+	{"batch-moves-unrecorded-file", "internal/node/gc.TestLostFileThatOneBatchWritesAndRenamesKeepsItsEarlierVersions", []edit{
 		{"replication/history/apply_files.go", "a.recordMovedExtents(file.path, file.current)", ""},
 	}},
 	{"format-3-prunes-rename", "internal/node/gc.TestFormat3PrunesARenameOnceEightMembersAreComplete", []edit{

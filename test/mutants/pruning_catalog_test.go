@@ -2,7 +2,10 @@
 
 package mutants
 
-const absentMembersTest = "internal/testing/sim.TestPrunesBesideAbsentMembers"
+const (
+	absentMembersTest = "internal/testing/sim.TestPrunesBesideAbsentMembers"
+	pinnedRenameTest  = "internal/node/gc.TestDeletedSnapshotKeepsTheLastReadableVersionOfARenamedFile"
+)
 
 var _ = registerMutants([]mutant{
 	{"prune-before-replication", absentMembersTest, []edit{{"node/gc/prune.go", "header.MissingFragments == 0", "true"}}},
@@ -15,6 +18,15 @@ var _ = registerMutants([]mutant{
 	}},
 	{"prune-drops-records-of-absent-member", "internal/node/gc.TestAbsentMemberNeedsNoStateTransfer", []edit{
 		{"node/gc/prune.go", "len(replies) < cluster.MemberCount", "false"},
+	}},
+	{"pinned-file-outlasts-rename", pinnedRenameTest, []edit{
+		{"replication/history/prune.go", "a.preserveRename(path, version, isPinned)", ""},
+	}},
+	{"pinned-moved-file-records-no-rename", pinnedRenameTest, []edit{
+		{"replication/history/prune.go", "a.preserveRename(path, version, isPinned)", "a.preserveRename(path, version, false)"},
+	}},
+	{"format-3-batch-moves-unrecorded-file", "internal/node/gc.TestFormat3BatchThatWritesAndRenamesALostFileKeepsItsEarlierVersion", []edit{
+		{"replication/history/successors.go", "target.path != path", "false"},
 	}},
 	{"full-member-discards-referenced-blob", "internal/node/gc.TestPassedMemberFreesPrunedFragments", []edit{
 		{"replication/replica/passed.go", "!HasAnyFragment(reader, allocation, blob) && ", ""},

@@ -97,13 +97,40 @@ func TestRenameThatOvertakesAPruneOfFormat3ReleasesNoEarlierVersion(t *testing.T
 	f.requireEarlierContent("draft", version, "old")
 }
 
-func TestKnownBugFormat3BatchThatWritesAndRenamesALostFileReleasesItsEarlierVersion(t *testing.T) {
+func TestFormat3BatchThatWritesAndRenamesALostFileKeepsItsEarlierVersion(t *testing.T) {
 	f := newFormat3Fixture(t)
 	f.client.Put("draft", "old")
-	f.putAndRenameFile("draft", "final")
+	version := f.getState().Head.Version
+	f.putAndRenameDraft()
 	f.loseFile("final")
 	f.requireFragmentCount(5*time.Minute, 2)
 	f.ClusterVersions = nil
-	// With a fix, the earlier version stays, and the count is 2.
+	f.overwriteFile("other", 2*history.RetainedRecords)
+	f.requireFragmentCount(5*time.Minute, 3)
+	require.Greater(t, f.getState().PrunedVersion, version)
+	f.requireEarlierContent("draft", version, "old")
+
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
 	f.requireFragmentCount(5*time.Minute, 1)
+}
+
+func TestKnownBugRenameThatExpiredInFormat3ProtectsNoPinnedVersion(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.renamePinnedFile(func() {})
+	f.ClusterVersions = nil
+	f.loseFile("final")
+	f.deleteSnapshot("first")
+	// With a fix, the pinned version stays, and the count is 2.
+	f.requireFragmentCount(10*time.Minute, 1)
+}
+
+func TestKnownBugFormat3BatchThatWritesAndRenamesKeepsOnlyTheReplacedVersion(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.overwriteFile("draft", 2)
+	f.putAndRenameDraft()
+	f.loseFile("final")
+	f.requireFragmentCount(time.Minute, 3)
+	f.ClusterVersions = nil
+	// With a fix, both earlier versions stay, and the count is 3.
+	f.requireFragmentCount(5*time.Minute, 2)
 }

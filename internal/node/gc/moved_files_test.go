@@ -222,10 +222,10 @@ func TestLaterLossOfARenamedFileHasItsOwnTimeout(t *testing.T) {
 	f.requireFragmentCount(3*time.Minute, 2)
 }
 
-// putAndRenameFile applies both changes in one operation.
-func (f *fixture) putAndRenameFile(source, target string) {
-	submission := f.client.MakePut(source, "new")
-	rename := history.Change{Kind: history.ChangeRename, Source: source, Path: target}
+// putAndRenameDraft writes draft and renames it to final in one operation.
+func (f *fixture) putAndRenameDraft() {
+	submission := f.client.MakePut("draft", "new")
+	rename := history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"}
 	submission.Operation.Changes = append(submission.Operation.Changes, rename)
 	f.client.RequireApplied(submission)
 }
@@ -238,7 +238,7 @@ func TestLostFileThatOneBatchWritesAndRenamesKeepsItsEarlierVersions(t *testing.
 			version := f.getState().Head.Version
 			f.client.Put("draft", "second")
 			f.Clock.Advance(delay)
-			f.putAndRenameFile("draft", "final")
+			f.putAndRenameDraft()
 			f.loseFile("final")
 			for _, duration := range []time.Duration{30 * time.Minute, 2 * time.Hour} {
 				f.requireFragmentCount(duration, 3)
@@ -256,7 +256,7 @@ func TestLostFileThatOneBatchWritesAndRenamesKeepsItsEarlierVersions(t *testing.
 func TestDeletionOfAFileThatOneBatchWroteAndRenamedReleasesItsEarlierVersion(t *testing.T) {
 	f := newFixture(t, time.Second)
 	f.client.Put("draft", "old")
-	f.putAndRenameFile("draft", "final")
+	f.putAndRenameDraft()
 	f.loseFile("final")
 	f.requireFragmentCount(5*time.Minute, 2)
 	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})

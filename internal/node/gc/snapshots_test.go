@@ -87,15 +87,73 @@ func TestScheduleTakesOneSnapshotInEachPeriod(t *testing.T) {
 	require.Less(t, state.Head.Version, uint64(6*(hourCount+1)), "the members do not repeat each other's batches")
 }
 
-func TestKnownBugDeletedSnapshotReleasesTheLastReadableVersionOfARenamedFile(t *testing.T) {
-	f := newFixture(t, time.Second)
+// renamePinnedFile renames draft to final, and lets the rename expire and its record be pruned.
+// The snapshot "first" pins the content "pinned" at the returned version.
+func (f *fixture) renamePinnedFile(beforeRename func()) (version uint64) {
 	f.client.Put("draft", "pinned")
-	f.createSnapshot(history.Snapshot{Name: "name"})
+	version = f.createSnapshot(history.Snapshot{Name: "first"})
 	f.client.Put("draft", "new")
+	beforeRename()
 	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
-	f.requireFragmentCount(5*time.Minute, 2)
-	f.loseFile("final")
-	f.deleteSnapshot("name")
-	// With a fix, the pinned version stays, and the count is 2.
-	f.requireFragmentCount(time.Hour, 1)
+	renameVersion := f.getState().Head.Version
+	f.overwriteFile("other", 2*history.RetainedRecords)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "other"})
+	f.Clock.Advance(time.Minute)
+	f.RestartNodes(8, 9, 10)
+	f.Clock.Advance(5 * time.Minute)
+	require.GreaterOrEqual(f.t, f.getState().PrunedVersion, renameVersion)
+	require.Zero(f.t, f.getState().KeptFileCount)
+	return version
+}
+
+func TestDeletedSnapshotKeepsTheLastReadableVersionOfARenamedFile(t *testing.T) {
+	pinAgain := func(f *fixture) { f.createSnapshot(history.Snapshot{Name: "second"}) }
+	pinAndReplace := func(f *fixture) { pinAgain(f); f.client.Put("draft", "newer") }
+	for name, test := range map[string]struct {
+		beforeRename     func(*fixture)
+		deletesSecondPin bool
+	}{
+		"one snapshot":                    {func(*fixture) {}, false},
+		"kept before it is pinned":        {func(f *fixture) { f.KillNodes(8, 9, 10) }, false},
+		"moved file is pinned":            {pinAgain, false},
+		"moved file was pinned":           {pinAgain, true},
+		"intermediate version was pinned": {pinAndReplace, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, time.Second)
+			version := f.renamePinnedFile(func() { test.beforeRename(f) })
+			if test.deletesSecondPin {
+				f.deleteSnapshot("second")
+			}
+			f.requireFragmentCount(5*time.Minute, 2)
+			f.loseFile("final")
+			f.deleteSnapshot("first")
+			f.requireFragmentCount(10*time.Minute, 2)
+			f.requireEarlierContent("draft", version, "pinned")
+
+			if f.getState().Snapshots.Count > 0 {
+				f.deleteSnapshot("second")
+			}
+			f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
+			f.requireFragmentCount(5*time.Minute, 0)
+			require.Zero(t, f.getState().KeptFileCount)
+		})
+	}
+}
+
+// Each prune of a spread allocation has KeepsReplaced, so the collector judges the recorded extents.
+func TestDeletedSnapshotReleasesTheEarlierVersionOfAReadableRenamedFile(t *testing.T) {
+	for name, isReplaced := range map[string]bool{"unchanged": false, "replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newSpreadFixture(t, spreadUploadTimeout)
+			f.renamePinnedFile(func() {})
+			if isReplaced {
+				f.client.Put("final", "replacement")
+			}
+			f.requireFragmentCount(5*time.Minute, 2)
+			f.deleteSnapshot("first")
+			f.requireFragmentCount(time.Minute, 1)
+			require.Zero(t, f.getState().KeptFileCount)
+		})
+	}
 }

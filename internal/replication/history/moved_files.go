@@ -20,7 +20,8 @@ const maxScannedOldFiles = 16
 // oldFile is a superseded file with a field that only pruning reads. Decoding it as a File drops that field.
 type oldFile struct {
 	File
-	// movedExtents are those of the file that replaced this one, if the same batch renamed it. They hold no references.
+	// movedExtents are those of the file that replaced this one, if the same batch renamed it,
+	// or those of a later file that was renamed while a snapshot may have pinned this one. They hold no references.
 	movedExtents []Extent
 }
 
@@ -76,7 +77,13 @@ func (a *applier) keepAtAbsentPath(path string, version uint64) (isKept bool) {
 
 // keepMovedFile keeps the last file of path if version has renamed its replacement, or has renamed it while earlier ones are kept.
 func (a *applier) keepMovedFile(path string, version uint64) (isKept bool) {
-	isKept = decodeOldFile(a.getValue(a.keys.makeOldFileKey(path, version))).movedExtents != nil || a.isRenamedAfterKeptFile(path, version)
+	old := a.getSuccessorFinder().loadOldFile(path, version)
+	a.work += keyWork
+	if old.movedExtents != nil {
+		// The batch's record, from which loadOldFile may have derived them, is pruned next.
+		a.storeMovedExtents(path, version, old.movedExtents)
+	}
+	isKept = old.movedExtents != nil || a.isRenamedAfterKeptFile(path, version)
 	if isKept {
 		a.setValue(a.keys.makeKeptKey(path, version), movedValue)
 		a.state.KeptFileCount++
@@ -88,12 +95,55 @@ func (a *applier) isRenamedAfterKeptFile(path string, version uint64) bool {
 	if a.state.KeptFileCount == 0 || findKeptKey(a.effects.Writes, a.keys, path, 0) == nil {
 		return false
 	}
+	target := a.getSuccessorFinder().applyRenames(path, version)
+	a.work += len(a.successors.renames[version])
+	return target != path
+}
+
+func (a *applier) getSuccessorFinder() *successorFinder {
 	if a.successors == nil {
 		a.successors = newSuccessorFinder(a.effects.Writes, a.keys.allocation)
 	}
-	target := a.successors.applyRenames(path, version)
-	a.work += len(a.successors.renames[version])
-	return target != path
+	a.successors.prunedVersion, a.successors.hasNoKeptFiles = a.state.PrunedVersion, a.state.KeptFileCount == 0
+	return a.successors
+}
+
+func (a *applier) storeMovedExtents(path string, version uint64, extents []Extent) {
+	key := a.keys.makeOldFileKey(path, version)
+	if old := decodeOldFile(a.getValue(key)); !slices.Equal(old.movedExtents, extents) {
+		old.movedExtents = extents
+		a.setValue(key, codec.Encode(old))
+	}
+}
+
+// preserveRename precedes the release of the file that version superseded at path. Pinned earlier files expire after the
+// rename's record is pruned. So if this is the path's last file, and stands for a renamed one, the last that remains gets those extents.
+func (a *applier) preserveRename(path string, version uint64, isPinned bool) {
+	pins := &a.state.Snapshots
+	if !a.hasFormat(4) || pins.Count+pins.DeletedCount+pins.EndedCount == 0 {
+		return
+	}
+	moved := a.getSuccessorFinder().findMovedFile(path, version)
+	a.work += keyWork
+	if moved == nil || len(moved.Extents) == 0 || a.getValue(a.keys.makeFileKey(path)) != nil {
+		return
+	}
+	a.work += 2 * scannedPathWork
+	for range kv.ScanRange(a.effects.Writes, a.keys.makeOldFileKey(path, version+1), a.keys.makeOldFileKey(path, latestVersion)) {
+		return
+	}
+	var previousVersion uint64
+	for key := range kv.ScanRange(a.effects.Writes, a.keys.makeOldFileKey(path, 0), a.keys.makeOldFileKey(path, version)) {
+		previousVersion = parseSupersedingVersion(key)
+		a.work += keyWork
+	}
+	switch {
+	case previousVersion == 0:
+	case isPinned:
+		a.storeMovedExtents(path, version, moved.Extents)
+	default:
+		a.storeMovedExtents(path, previousVersion, moved.Extents)
+	}
 }
 
 // isShared reports whether file has content, and each of its blobs has a reference that is not its own.

@@ -127,7 +127,9 @@ func (a *applier) failForAbsentKey(subjectFormat string, version uint64) {
 // releaseOldFile releases the file that version superseded at path, unless a snapshot needs it.
 func (a *applier) releaseOldFile(path string, version uint64) {
 	file := a.mustGetOldFile(path, version)
-	if a.pinFile(path, version, file) {
+	isPinned := a.pinFile(path, version, file)
+	a.preserveRename(path, version, isPinned)
+	if isPinned {
 		return
 	}
 	a.discountSupersededExtents(file.Extents)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -13,6 +14,9 @@ type successorFinder struct {
 	reader  kv.Reader
 	keys    keyBuilder
 	renames map[uint64][]Change
+	// A prune sets these to skip the reads of keys that cannot exist.
+	prunedVersion  uint64
+	hasNoKeptFiles bool
 }
 
 func newSuccessorFinder(reader kv.Reader, allocation cluster.AllocationID) *successorFinder {
@@ -24,16 +28,39 @@ func (f *successorFinder) findSuccessor(path string) KeptPath {
 	if file := decodeFile(f.reader.Get(f.keys.makeFileKey(path))); file != nil {
 		return KeptPath{Path: path, Current: file}
 	}
-	version := f.findLastChange(path)
-	old := decodeOldFile(f.reader.Get(f.keys.makeOldFileKey(path, version)))
+	moved := f.findMovedFile(path, f.findLastChange(path))
+	return KeptPath{Path: path, Current: moved, IsMoved: moved != nil}
+}
+
+// findMovedFile returns the renamed file for which the file that version superseded at path stands, or nil.
+func (f *successorFinder) findMovedFile(path string, version uint64) *File {
+	old := f.loadOldFile(path, version)
 	if old.movedExtents != nil {
-		return KeptPath{Path: path, Current: &File{Version: version, Extents: old.movedExtents}, IsMoved: true}
+		return &File{Version: version, Extents: old.movedExtents}
 	}
 	// The batch's record shows a rename until the horizon passes it, and the index from then on.
-	if !bytes.Equal(f.reader.Get(f.keys.makeKeptKey(path, version)), movedValue) && f.applyRenames(path, version) == path {
-		return KeptPath{Path: path}
+	isIndexed := !f.hasNoKeptFiles && bytes.Equal(f.reader.Get(f.keys.makeKeptKey(path, version)), movedValue)
+	if !isIndexed && f.applyRenames(path, version) == path {
+		return nil
 	}
-	return KeptPath{Path: path, Current: &old.File, IsMoved: true}
+	return &old.File
+}
+
+// loadOldFile returns the file that version superseded at path. A batch of format 3 has recorded no movedExtents,
+// so they are those of the file that it has left at the rename's target, if that has other content.
+func (f *successorFinder) loadOldFile(path string, version uint64) *oldFile {
+	old := decodeOldFile(f.reader.Get(f.keys.makeOldFileKey(path, version)))
+	if old.movedExtents != nil {
+		return old
+	}
+	if target := (pathState{path: f.applyRenames(path, version)}); target.path != path {
+		target.current = decodeFile(f.reader.Get(f.keys.makeFileKey(target.path)))
+		target.resolvePast(f.reader, f.keys, version, decodeFile)
+		if file := target.past; file != nil && file.Version == version && len(file.Extents) > 0 && !slices.Equal(file.Extents, old.Extents) {
+			old.movedExtents = file.Extents
+		}
+	}
+	return old
 }
 
 // findLastChange returns the version that superseded the last stored file of path, or 0.
@@ -61,6 +88,9 @@ func (f *successorFinder) applyRenames(path string, version uint64) string {
 }
 
 func (f *successorFinder) loadRenames(version uint64) (renames []Change) {
+	if version <= f.prunedVersion {
+		return nil
+	}
 	record, isFound := LoadRecord(f.reader, f.keys.allocation, version)
 	if !isFound {
 		return nil
