@@ -45,7 +45,7 @@ It also kept only directly overwritten versions, which missed an editor that sav
 - A rename that expired in format 3 has left no record, so its source equals a deleted path: `TestKnownBugRenameThatExpiredInFormat3ProtectsNoPinnedVersion`.
 - A batch of format 3 that writes and renames protects only the version that it replaced: `TestKnownBugFormat3BatchThatWritesAndRenamesKeepsOnlyTheReplacedVersion`. For earlier ones, each step of a prune would decode the later batch of every deleted path, which was rejected without a measurement.
   If that batch renames one path twice, only the first target counts.
-- By reading: the recorded extents are those at the rename. If the target is replaced, the moved content is released on 8 holders of the replacement, and that is lost later, a deleted snapshot's version at the source is released.
+- The recorded extents are those at the rename. If the target is replaced, the moved content is released on 8 holders of the replacement, and that is lost later, a deleted snapshot's version at the source is released: `TestKnownBugDeletedSnapshotProtectsNoReplacementOfARenamedFile`. No fix was tried.
 
 **Tests.** Those of `moved_files_test.go`, `early_renames_test.go` and `snapshots_test.go` in `internal/node/gc`, and the mutants `pinned-file-outlasts-rename`, `pinned-moved-file-records-no-rename`, `format-3-batch-moves-unrecorded-file`, `batch-moves-unrecorded-file`, `format-3-prunes-rename`, `rename-overtakes-prune`, `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
 

@@ -157,3 +157,15 @@ func TestDeletedSnapshotReleasesTheEarlierVersionOfAReadableRenamedFile(t *testi
 		})
 	}
 }
+
+// The pinned version names the extents that were moved, and not the path to which they were.
+func TestKnownBugDeletedSnapshotProtectsNoReplacementOfARenamedFile(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.renamePinnedFile(func() {})
+	f.client.Put("final", "replacement")
+	f.requireFragmentCount(5*time.Minute, 2)
+	f.loseFile("final")
+	f.deleteSnapshot("first")
+	f.requireFragmentCount(10*time.Minute, 1)
+	t.Skip("known bug: the pinned version at the source is released, although the replaced target is lost")
+}
