@@ -28,7 +28,7 @@ By a model, on b6d9fc47 and its ancestors, compared with a80a3508.
 
 1. Once, "pruning waits because a current file cannot be rebuilt" was logged although no file was lost. It may come from a restarted first member that is behind.
 2. By reading: a quorum read passes no witnesses to `findBase`. A member that has loaded its replica and has seen no batch since counts as restarted, so a staged write can get "unavailable" instead of a conflict without any restart.
-   Outcome: confirmed, but only while such a member still lacks the overlapping batch at the read. [Open](bugs/open-member-without-a-batch-counts-as-restarted.md), with a test and a row.
+   Outcome: confirmed, but only while such a member still lacks the overlapping batch at the read. The rule was [reverted](bugs/false-conflict-beside-old-disks.md).
 3. By reading: the probe that replaces a refusal (payloads over 8 KiB) sets `isVersionRefused`, but its reply has no `KnownVersion`.
    Outcome: [fixed](bugs/probe-counted-as-refusal-of-version.md).
 4. By reading: if one full member's reply to a small write is late, its earlier report of space stays valid for a large deletion that follows at once.

@@ -23,7 +23,7 @@ The one for kernels before Linux 6.6 has only a sentence there, because no such 
 | Promise | Exception | Origin |
 |---|---|---|
 | A recovery waits for all but 5 nodes | All but 4, if it misses a group | [A safety fix](bugs/recovery-ended-without-a-new-group.md) |
-| An overlapping write gets a conflict | It gets "unavailable" beside restarted members, or 503 at a paused gateway | Safety fixes for [members](bugs/false-conflict-beside-old-disks.md) and [gateways](bugs/gradual-arrival-at-paused-gateway.md) |
+| An overlapping write gets a conflict | It gets 503 at a paused gateway | A safety fix for [gateways](bugs/gradual-arrival-at-paused-gateway.md) |
 | An append conflicts with no append or edit | It is refused after 20 s behind a mount's continuous range saves | [A partly fixed bug](bugs/append-starved-behind-editor.md) |
 | A put with `IfFileID` keeps the ID | Not if its batch has renamed that file | [Two files would share it](bugs/batch-duplicates-file-id.md) |
 | Inode numbers are equal on all mounts | Not for the successor of a renamed directory without a marker | [Two directories would share one](bugs/mount-directories-share-inode.md) |

@@ -71,7 +71,7 @@ A third model read these. The omitted files only gained cases, followed a signat
 ## Arguments for the open losses and wrong answers
 
 *Sound* means that a real attempt failed, or that no complete fix is possible. *Fix left* means that one is untried, even if it costs availability or compatibility.
-An earlier verdict of that kind led to the fixes of [merged working copies](bugs/merged-working-copies.md), [large directories' times](bugs/mount-large-directory-time.md), [a false conflict](bugs/false-conflict-beside-old-disks.md), and parts of several cases below.
+An earlier verdict of that kind led to the fixes of [merged working copies](bugs/merged-working-copies.md), [large directories' times](bugs/mount-large-directory-time.md), and parts of several cases below.
 
 These are the rows of the first two tables of [known issues](../README.md#known-issues):
 

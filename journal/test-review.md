@@ -191,7 +191,7 @@ Files that the table omits only gained cases, or followed a signature or a text.
 | The injector's repeated kills, and the restart in `wipe-four` | **Weaker, and replaced:** [no batch is excused](bugs/prune-blocks-listings.md) |
 | The checker's separate limit for an abort | **Wider than its cause, and [narrowed](bugs/fault-test-times-two-calls.md)** to a gateway's refusals that depend on the bucket's state |
 | `TestS3/unanswered-expectation` | Its 503 is [a necessary cost](bugs/gradual-arrival-at-paused-gateway.md). **It had lost its only success,** and has one again |
-| `TestOldDiskCausesNoConflict` | Stricter for the present coordinator. **It had dropped a write that an earlier release acknowledges on eight members, and that case now fails:** with one old disk, the next write gets a false conflict. Seven holders without a certificate are also an unacknowledged write, with which an overlapping one must conflict. That is [fixed since](bugs/false-conflict-beside-old-disks.md). Without an old disk it is an ordinary test again |
+| `TestOldDiskCausesNoConflict` | Stricter for the present coordinator. **It had dropped a write that an earlier release acknowledges on eight members, and that case now fails:** with one old disk, the next write gets a false conflict. Seven holders without a certificate are also an unacknowledged write, with which an overlapping one must conflict. The case joins `TestKnownBugTwoOldDisksAmongSevenHoldersCauseAConflict` and its row. Without an old disk it is an ordinary test again |
 | `TestFastPathEndsAtItsLimit` | The threshold moved from three slow members to one. It now has both |
 | The scenarios with `storeEarlierFastPathWrite` | As strict: the same holders, old disks and final reads. The acknowledgment that they no longer assert is forbidden by `TestFastPathNeedsAllMembers` |
 | `TestRoundsOfSavesAndOpens`, `TestSaveIsCertifiedBeforeTwoFailuresAreNoticed` | They expect two rounds beside an absent member, and still exactly. That is [the recorded cost](bugs/three-old-disks.md) of a fix |

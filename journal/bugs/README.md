@@ -420,7 +420,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Killed appenders delayed the others by up to 16 s](dead-appenders-delay-others.md)
 - [`put -r` over a slow link failed beside another writer](forwarded-writes-expire-on-slow-link.md)
 - Open: [Requests fail on a link of 1 or 2 Mbit/s](open-requests-fail-on-very-slow-link.md)
-- Open: [A member without a batch counts as restarted, so a conflict is reported as "unavailable"](open-member-without-a-batch-counts-as-restarted.md)
 - Open: [Before cluster version 4, a rename stops the prunes of a spread allocation](open-rename-stops-prunes-in-format-3.md)
 - [A write kept a stale known version after a probe](probe-counted-as-refusal-of-version.md)
 - Open: [A repeated `put -r` creates a deleted directory again](open-repeated-put-restores-directory.md)

@@ -20,10 +20,11 @@ The bound of a [base version](../../docs/protocol.md#base-versions) moves to the
 
 **What remains.** Three old disks among exactly seven holders hide the write from a read that asks only them and the other three.
 [The argument](#why-no-rule-covers-three-among-seven) is below.
-The [false conflict beside old disks](false-conflict-beside-old-disks.md) is fixed.
+Two old disks among exactly seven can cause a false conflict: five certificates are also what a write leaves that still waits for its quorum, and an overlapping save must conflict with that.
+The runs of the members would tell the two apart, but a coordinator knows the witnesses only of batches that are still tentative. Slack for two in every case would hide real conflicts in a healthy cluster.
 
 **Tests.** `TestWriteOnFewerThanTenMembersSurvivesOldDisks`, `TestFastPathNeedsAllMembers`, the simulator's `TestThreeOldDisksAmongEightHolders`, the model's `witness-three-old-disks` and `r15`, and the mutants `fast-quorum-eight` and `fast-quorum-nine`.
-The simulator now also checks the deletions of extra fragments.
+The simulator now also checks the deletions of extra fragments, and allows a false conflict beside two old disks only for a batch on exactly seven members.
 
 **Cost.** A small save takes two rounds instead of one while a member is down or slow, and waits 0.5 to 5 ms for one whose failure is not yet noticed.
 It was not timed again. Before wide batches, the same rule had a median of 3.4 to 4.1 ms instead of 2.3 to 2.6 with one node paused or killed.

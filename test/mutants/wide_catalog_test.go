@@ -41,8 +41,6 @@ var _ = registerMutants([]mutant{
 	}},
 	{"handover-omits-extras", simulatorTest, []edit{{installFile, "fragments[r.makeExtraAddress(blob)]", "nil"}}},
 	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{{baseRuleFile, "accepted[maxOldDiskCount]", "accepted[1]"}}},
-	{"base-trusts-restarted-members", "TestOldDisksMakeTheBaseUncertain", []edit{{baseRuleFile, "absent&^witnesses", "absent&^witnesses&0"}}},
-	{"base-distrusts-witnesses", "TestUnacknowledgedWriteConflictsBesideItsWitnesses", []edit{{baseRuleFile, "absent&^witnesses", "absent"}}},
 	{"fast-quorum-nine", "TestFastPathNeedsAllMembers", []edit{{witnessesFile, "fastQuorum = cluster.MemberCount", "fastQuorum = 9"}}},
 	{"extra-deleted-before-commit", simulatorTest, []edit{
 		{voteFile, "return entry.effects.Outcome", "if len(r.tail) > 1 { for _, blob := range r.tail[0].batch.InlineBlobs " +

@@ -142,7 +142,6 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 	}
 	entry.replica.RaisePromiseToEpoch(group.Epoch)
 	if !wasLoaded {
-		entry.replica.SetRunID(n.runID)
 		entry.replica.StartReplyLog(max(n.startedAt, entry.changedAt))
 	}
 	n.recordReplies(entry)

@@ -39,7 +39,6 @@ func (p *recoveryPlan) describeHistory() knownHistory {
 	known := knownHistory{decidedVersion: p.base.Version, lastVersion: p.base.Version, hashes: []history.Hash{p.base.Hash}}
 	for _, kept := range p.kept {
 		known.lastVersion, known.hashes = kept.batch.Version, append(known.hashes, kept.batch.Hash)
-		known.witnesses = append(known.witnesses, &kept.batch.Witnesses)
 	}
 	return known
 }
@@ -183,7 +182,7 @@ func (c *Coordinator) sendProbes(t *term, slots cluster.SlotSet, request *wire.R
 				if !t.isActive() {
 					t.prepare.promptReporters.Add(slot)
 				}
-				t.evidence.reports.addReport(baseReport{slot: slot, runID: reply.RunID, log: reply.Log, sentAt: sentAt, receivedAt: c.now})
+				t.evidence.reports.addReport(baseReport{slot: slot, log: reply.Log, sentAt: sentAt, receivedAt: c.now})
 			case t.isActive() && t.ballot.IsBelow(reply.Promised):
 				c.observeRefusal(t, slot, wire.StatusPreempted, reply.Promised)
 			}

@@ -24,7 +24,6 @@ const (
 // baseReport is one member's log. The request arrived between the elapsed times sentAt and receivedAt.
 type baseReport struct {
 	slot               cluster.Slot
-	runID              cluster.RunID
 	log                *wire.ReplyLog
 	sentAt, receivedAt time.Duration
 }
@@ -43,14 +42,6 @@ type knownHistory struct {
 	decidedVersion, lastVersion uint64
 	// hashes has at least those of the batches above decidedVersion.
 	hashes []history.Hash
-	// witnesses is empty, or has those of the batches above decidedVersion.
-	witnesses []*cluster.RunIDs
-}
-
-// hasWitness reports whether the batch at version is known to name the run of report.
-func (h knownHistory) hasWitness(version uint64, report baseReport) bool {
-	index := version - h.decidedVersion - 1
-	return version > h.decidedVersion && index < uint64(len(h.witnesses)) && h.witnesses[index].Has(report.slot, report.runID)
 }
 
 // findCommonVersion returns the version up to which the history of log is certainly this one.
@@ -95,41 +86,8 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 		reporters.Add(report.slot)
 		lowest[report.slot] = sent
 	}
-	highestVersion := min(possibleVersion, known.lastVersion)
-	bound := min(max(computeBound(reporters, &lowest), decidedVersion), highestVersion)
-	if bound < highestVersion && mayHideDecision(reporters, r.findWitnesses(bound+1, known), &lowest, bound+1) {
-		return Base{Version: min(bound, provenVersion), IsUncertain: true}
-	}
+	bound := min(max(computeBound(reporters, &lowest), decidedVersion), possibleVersion, known.lastVersion)
 	return Base{Version: min(bound, provenVersion), IsUncertain: provenVersion < bound, isSettled: bound <= decidedVersion}
-}
-
-// findWitnesses returns the members of which no earlier run can have helped to decide version.
-func (r baseReports) findWitnesses(version uint64, known knownHistory) (witnesses cluster.SlotSet) {
-	for _, report := range r {
-		first := report.log.WitnessedVersion
-		if (first != 0 && first <= min(version, known.findCommonVersion(report.log))) || known.hasWitness(version, report) {
-			witnesses.Add(report.slot)
-		}
-	}
-	return witnesses
-}
-
-// mayHideDecision reports whether version may have been decided, if up to maxOldDiskCount restarted members have lost it.
-// An unacknowledged batch leaves the same logs, so neither a conflict with it nor its absence can be proven.
-func mayHideDecision(reporters, witnesses cluster.SlotSet, sent *[cluster.MemberCount]wire.Acknowledgements, version uint64) bool {
-	var unaccepted, uncertified cluster.SlotSet
-	for slot := range reporters.All() {
-		if sent[slot].Accepted < version {
-			unaccepted.Add(slot)
-		}
-		if sent[slot].Certified < version {
-			uncertified.Add(slot)
-		}
-	}
-	countProven := func(absent cluster.SlotSet) int {
-		return absent.Count() - min((absent&^witnesses).Count(), maxOldDiskCount)
-	}
-	return countProven(unaccepted) <= fastPathSpareCount || countProven(uncertified) <= toleratedCount
 }
 
 // computeBound returns the highest version that the replies in sent may have decided.

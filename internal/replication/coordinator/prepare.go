@@ -218,7 +218,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 			defer c.endEvent()
 			c.unanswered.recordReply(slot)
 			if err == nil {
-				t.evidence.reports.addReport(baseReport{slot: slot, runID: reply.RunID, log: new(reply.Log), sentAt: sentAt, receivedAt: c.now})
+				t.evidence.reports.addReport(baseReport{slot: slot, log: new(reply.Log), sentAt: sentAt, receivedAt: c.now})
 				t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
 			}
 			if c.term == t && !t.isActive() {

@@ -52,7 +52,6 @@ func (m *testMember) restart(store *memstore.Store) {
 	store.Crash()
 	m.runID++
 	m.store, m.replica = store, replica.LoadReplica(store, testAllocation, m.membership)
-	m.replica.SetRunID(m.runID)
 }
 
 func newScenario(t *testing.T) *scenario {

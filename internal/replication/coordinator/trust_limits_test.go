@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -24,6 +25,23 @@ func TestKnownBugThreeOldDisksAmongSevenHoldersHideAWrite(t *testing.T) {
 	s.revertMembers("012")
 	s.requireContent("012789", "x", "")
 	t.Skip("known bug: three undetected old disks and the three members that missed a write are a read quorum without it")
+}
+
+// Five certificates are also what a write leaves that still waits for its quorum, and an overlapping one must conflict with that.
+func TestKnownBugTwoOldDisksAmongSevenHoldersCauseAConflict(t *testing.T) {
+	certified, earlierRelease := newScenario(t), newScenario(t)
+	certified.decideWrite(firstSeven, "x", "acknowledged")
+	certified.revertMembers("01")
+	// Seven holders without a certificate are such a write too.
+	earlierRelease.storeEarlierFastPathWrite(firstEight, "x", "acknowledged")
+	earlierRelease.revertMembers("0")
+	for _, s := range []*scenario{certified, earlierRelease} {
+		other := s.newClient()
+		write := other.put("x", "later")
+		other.run(allMembers)
+		write.requireStatus(history.StatusConflict)
+	}
+	t.Skip("known bug: a write conflicts with an earlier one of whose seven certificates two were on undetected old disks")
 }
 
 // No process of the write's quorum has a message from after the removals. Only --force allows the second one.

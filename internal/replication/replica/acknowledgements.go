@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -16,9 +15,6 @@ import (
 type replyTracker struct {
 	abandonment wire.Abandonment
 	fastPath    fastPathLimit
-	runID       cluster.RunID
-	// witnessedVersion is the first that the loaded replica has committed with runID as its witness, or 0.
-	witnessedVersion uint64
 
 	// mutex guards the following fields, because replies are sent without the replica's lock.
 	mutex sync.Mutex
@@ -65,13 +61,6 @@ func (r *Replica) getStoredAcknowledgements() (stored wire.Acknowledgements, isV
 		stored.LimitVersions(version, version)
 	}
 	return stored, !r.isJoining() && !r.header.Installing
-}
-
-// SetRunID names the run of the replica's node.
-func (r *Replica) SetRunID(id cluster.RunID) { r.replies.runID = id }
-
-func (r *Replica) isWitnessOf(batch *history.SealedBatch) bool {
-	return batch.Witnesses.Has(r.header.Slot, r.replies.runID)
 }
 
 // StartReplyLog begins the log of a replica that has just been loaded, and has not changed since the elapsed time unchangedSince.
@@ -140,11 +129,8 @@ func (r *Replica) GetReplyLog(arrivedAt, age time.Duration) wire.ReplyLog {
 	if last := log.Entries[len(log.Entries)-1]; last.Acknowledgements != t.stored {
 		log.Entries = append(log.Entries, wire.TimelineEntry{Time: max(last.Time, time.Nanosecond), Acknowledgements: t.stored})
 	}
-	log.WitnessedVersion = t.witnessedVersion
-	for _, entry := range r.tail {
-		if log.Tail = append(log.Tail, entry.batch.Hash); r.isWitnessOf(entry.batch) {
-			log.WitnessedVersion = cmp.Or(log.WitnessedVersion, entry.batch.Version)
-		}
+	for index := range r.tail {
+		log.Tail = append(log.Tail, r.tail[index].batch.Hash)
 	}
 	return log
 }

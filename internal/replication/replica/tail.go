@@ -137,9 +137,6 @@ func (r *Replica) commitEntry(t *transaction, entry *tailEntry) {
 	added := slices.DeleteFunc(t.mutations[start:], func(m kv.Mutation) bool { return bytes.Equal(m.Key, recordKey) })
 	t.mutations = t.mutations[:start+len(added)]
 	r.header.State = entry.effects.State
-	if r.replies.witnessedVersion == 0 && r.isWitnessOf(entry.batch) {
-		r.replies.witnessedVersion = entry.batch.Version
-	}
 	if !entry.withoutFragments {
 		// A recovery needs no fragments below a committed version, and a crash loses these deletions together with that version.
 		for _, blob := range entry.batch.InlineBlobs {

@@ -36,9 +36,6 @@ type ReplyLog struct {
 	// Committed and Tail are the member's present history. Every version in Entries names a batch of that history.
 	Committed uint64
 	Tail      []history.Hash
-	// WitnessedVersion names a batch of that history that has the member's present run as a witness. No earlier run, whose
-	// disk may have had more, has helped to decide it or a later one. It is 0 if none is known.
-	WitnessedVersion uint64
 }
 
 // FindEntry returns the member's state at age before the arrival of the request. The log must not be empty.
@@ -66,9 +63,6 @@ func (l *ReplyLog) Code(c *codec.Codec) {
 	})
 	codec.Uint(c, &l.Committed)
 	codec.Slice(c, &l.Tail, (*history.Hash).Code)
-	if c.HasVersion(4) {
-		codec.Uint(c, &l.WitnessedVersion)
-	}
 }
 
 // Abandonment says that no version above Version was or will be declared decided under Ballot or a lower one.

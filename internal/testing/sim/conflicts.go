@@ -195,11 +195,20 @@ func (m *allocationModel) findBallot(batch *history.SealedBatch, version uint64)
 
 // checkBaseVersion requires that an evaluated operation cannot conflict with a version that was declared before it began.
 func (m *allocationModel) checkBaseVersion(o *operation, decided *history.Operation) {
-	requiredVersion := o.declaredAtStart
+	requiredVersion := m.getRequiredBase(o)
 	if decided.BaseVersion < requiredVersion && !decided.IsBaseUncertain {
 		m.sim.failf("false conflict: operation %v has base version %d, but began after version %d was declared decided",
 			o.submission.Operation.ID, decided.BaseVersion, requiredVersion)
 	}
+}
+
+// getRequiredBase returns the lowest base version of o that causes no false conflict.
+// Two old disks among exactly W holders leave what a write leaves that still waits for its quorum.
+func (m *allocationModel) getRequiredBase(o *operation) uint64 {
+	if (m.group.amnesiacs & m.group.lossSlots).Count() >= 2 {
+		return min(o.declaredAtStart, o.widelyStoredAtStart)
+	}
+	return o.declaredAtStart
 }
 
 // checkCompletion requires that an applied completion replaces no write that followed the creation of its upload.

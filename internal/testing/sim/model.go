@@ -36,6 +36,8 @@ type allocationModel struct {
 	versions []modelVersion
 	// declared is the highest version that a coordinator has declared decided.
 	declared uint64
+	// widelyStored is the highest version that more than W members have decided.
+	widelyStored uint64
 	// decidingBallot is the one under which the latest version was decided.
 	decidingBallot cluster.Ballot
 

@@ -196,9 +196,10 @@ func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 	version := certified[cluster.MemberCount-cluster.WriteQuorum]
 	for accepted := held[cluster.MemberCount-fastQuorum]; accepted > version; accepted-- {
 		if batch := b.model.batches[b.model.findAncestor(b.head, accepted).Hash]; batch.Ballot == b.ballot && !batch.NeedsCertificate {
-			version = accepted
+			version, b.model.widelyStored = accepted, max(b.model.widelyStored, accepted)
 		}
 	}
+	b.model.widelyStored = max(b.model.widelyStored, certified[cluster.MemberCount-cluster.WriteQuorum-1])
 	if version > 0 {
 		b.model.decideBatch(b.model.findAncestor(b.head, version), b.ballot)
 	}

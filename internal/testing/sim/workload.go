@@ -19,7 +19,7 @@ func (s *simulation) drawPath() string { return paths[s.random.IntN(1+s.random.I
 
 // newOperation registers an operation that begins now.
 func (c *client) newOperation(changes ...history.Change) *operation {
-	o := &operation{startedAt: c.sim.eventCount, declaredAtStart: c.model.declared}
+	o := &operation{startedAt: c.sim.eventCount, declaredAtStart: c.model.declared, widelyStoredAtStart: c.model.widelyStored}
 	o.submission.Operation.ID = c.env.IDs.NewID()
 	for _, change := range changes {
 		o.addChange(change)

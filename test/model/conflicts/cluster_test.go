@@ -14,12 +14,10 @@ const (
 )
 
 // variant switches one part of the rule off.
-type variant struct{ keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks, trustsRestarts bool }
+type variant struct{ keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks bool }
 
 type batch struct {
 	createdAt int
-	// termStartedAt tells its witnesses: the runs that began before then.
-	termStartedAt int
 }
 
 // chain is a history. Its length is its version.
@@ -35,10 +33,10 @@ func (c chain) countCommon(other chain) (count int) {
 type logEntry struct{ time, accepted, certified, committed int }
 
 type member struct {
-	promised, restartedAt int
-	history               chain
-	certified, committed  int
-	log                   []logEntry
+	promised             int
+	history              chain
+	certified, committed int
+	log                  []logEntry
 }
 
 func (m *member) extendLog(now int) {
@@ -47,7 +45,7 @@ func (m *member) extendLog(now int) {
 
 // term is one ballot. acceptors and certifiers have the slots that replied, for each version.
 type term struct {
-	ballot, startedAt     int
+	ballot                int
 	history               chain
 	acceptors, certifiers map[int]uint
 }
@@ -90,7 +88,7 @@ func (c *cluster) drawSlots(minCount int) []int {
 
 // startTerm keeps what an earlier ballot has decided or may still decide, and any further part of one voter's history.
 func (c *cluster) startTerm() {
-	next := &term{ballot: len(c.terms) + 1, startedAt: c.getTime(), history: c.decided, acceptors: map[int]uint{}, certifiers: map[int]uint{}}
+	next := &term{ballot: len(c.terms) + 1, history: c.decided, acceptors: map[int]uint{}, certifiers: map[int]uint{}}
 	voters := c.drawSlots(writeQuorum)
 	for _, slot := range voters {
 		c.members[slot].promised = next.ballot
@@ -147,14 +145,13 @@ func (c *cluster) commitHistory() {
 	}
 }
 
-// restartMembers erases their logs. Slots 0 and 1 also lose their histories, undetected.
+// restartMembers erases their logs. Slot 0 also loses its history, undetected.
 func (c *cluster) restartMembers() {
 	for _, slot := range c.drawSlots(1) {
 		m := &c.members[slot]
-		if m.log = nil; slot <= 1 {
+		if m.log = nil; slot == 0 {
 			*m = member{promised: m.promised}
 		}
-		m.restartedAt = c.getTime()
 		m.extendLog(c.getTime())
 	}
 }
@@ -163,7 +160,7 @@ func (c *cluster) runStep() {
 	t := c.terms[max(len(c.terms)-1-c.random.IntN(4)/3, 0)]
 	switch draw := c.random.IntN(20); {
 	case draw < 6:
-		t.history = append(slices.Clip(t.history), &batch{createdAt: c.getTime(), termStartedAt: t.startedAt})
+		t.history = append(slices.Clip(t.history), &batch{createdAt: c.getTime()})
 	case draw < 14:
 		c.deliverHistory(t, draw%2 == 0)
 	case draw < 16:

@@ -56,25 +56,7 @@ func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedV
 		slack = 0
 	}
 	bound := min(max(accepted[memberCount-fastQuorum+2*slack], certified[memberCount-writeQuorum+slack]), possibleVersion)
-	mayBeHidden := bound < possibleVersion && !c.trustsRestarts && c.mayHideDecision(startedAt, reporters, known, bound+1)
-	return min(bound, provenVersion), provenVersion < bound || mayBeHidden
-}
-
-// mayHideDecision reports whether version has had its certificates, if up to two members that are not its witnesses have lost theirs.
-func (c *cluster) mayHideDecision(startedAt int, reporters []int, known chain, version int) bool {
-	absentCount, restartedCount := 0, 0
-	for _, slot := range reporters {
-		m := &c.members[slot]
-		if entry, _ := m.findEntry(startedAt); entry.certified >= version {
-			continue
-		}
-		absentCount++
-		namesRun := func(b *batch) bool { return b.termStartedAt >= m.restartedAt }
-		if !slices.ContainsFunc(m.history[:min(version, m.history.countCommon(known))], namesRun) {
-			restartedCount++
-		}
-	}
-	return absentCount-min(restartedCount, 2) <= memberCount-writeQuorum
+	return min(bound, provenVersion), provenVersion < bound
 }
 
 // checkWrite applies the rule to a write of a random age. It reports whether the base version was certain.
@@ -126,7 +108,6 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{ignoresHistories: true}:    errMissedConflict,
 		{trustsShortLogs: true}:     errMissedConflict,
 		{trustsOldDisks: true}:      errFalseConflict,
-		{trustsRestarts: true}:      errFalseConflict,
 	} {
 		_, err := runSchedules(t, rule)
 		require.ErrorIs(t, err, expected, "%+v", rule)
