@@ -29,3 +29,10 @@ The same method, with a80a3508, which also has format 4. No run had an error or 
 |---|---|---|---|
 | Studio mix, op/s | 30,333; 30,248; 28,420 | 28,126; 29,208; 27,646 | 0.93 |
 | PUT 4 KiB, op/s | 14,000; 14,595; 14,691 | 13,142; 11,219; 12,451 | 0.85 |
+
+With 15d5827d, which also computes the MD5 of each new file:
+
+| Workload | ddfcc8e | 15d5827d | Ratio of medians |
+|---|---|---|---|
+| Studio mix, op/s | 31,769; 31,452; 32,208 | 30,025; 30,091; 29,582 | 0.95 |
+| PUT 4 KiB, op/s | 15,522; 15,604; 15,807 | 14,244; 13,666; 13,260 | 0.88 |
