@@ -31,7 +31,7 @@ The one for kernels before Linux 6.6 has only a sentence there, because no such 
 | A mount's lock is granted once it is free | It gets `ESTALE` beside unsaved changes to an earlier version, and `ENOLCK` beyond 64 locks on a full cache disk | Safety fixes for [open files](bugs/lock-covers-one-node.md) and [fences](bugs/lost-lock-fences-too-few.md) |
 | Of two users' overwrites, the later close conflicts | Before Linux 6.6 and without `O_TRUNC`, the write fails | [A safety fix](bugs/mount-second-user-is-refused.md) |
 | A save uploads only changed ranges, and holes take no space | Short gaps and holes are stored, and 24,000 long holes are the limit, where 25,000 passed | [Compaction](bugs/mount-sparse-save-fills-holes.md), which the manual had omitted |
-| A refused request changes nothing | A mount's rename may have stored a directory's marker | A bug of ddfcc8e. The marker is a commit of its own, before the rename |
+| A refused request changes nothing | A mount's rename may have stored a directory's marker | A bug of ddfcc8e, [fixed since](bugs/mount-refused-rename-stores-marker.md) |
 | A working copy transfers what changed on its side | After a one-way `rsync` without `--delete`, edits are conflicts | [A safety fix](bugs/merged-working-copies.md) |
 | A node salvages an old device by itself | A hard disk from before its last rebuild needs a manual step | [A partly fixed bug](bugs/old-flash-without-marker.md) |
 | An abandoned multipart upload ends after 7 to 14 days | One period later beside a crashed writer of a data group | [A safety fix](bugs/spread-expiry-aborts-upload-with-running-part.md) |

@@ -95,7 +95,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A repeated `put -r` restores a directory | [None was tried](bugs/open-repeated-put-restores-directory.md) | **Fix left.** Give a directory an intent, and create it again only for a file that is still to be stored |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
 | A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. **Fix left** for the directory: a mount that may write could store the marker at the collision, so that the others adopt its number |
-| A refused rename stores a marker | [None](promise-review.md#exceptions) | **Fix left.** Commit the marker and the rename together, or remove the marker after a definite refusal |
+| A refused rename stores a marker | [None](promise-review.md#exceptions) | **Fixed since.** [The marker and the rename are one operation](bugs/mount-refused-rename-stores-marker.md) |
 | The status names no file after a search of 2 s | [None](promise-review.md#exceptions) | **Fix left.** Each search starts at the first file, and could resume from a cursor instead |
 
 These are the rows of the [fault model](../docs/guarantees.md#fault-model):

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // The node of a directory stands for its marker, and not for its path: a process may keep it as its working directory while another
@@ -168,7 +169,9 @@ func (f *fileSystem) followMarker(ctx context.Context, n *node, found *entry) er
 			return nil
 		}
 		isRenamedHere := earlier.stamp != later.stamp && !later.contentTime.Equal(later.changeTime)
-		if err != nil || !earlier.fileType.IsDir() || isRenamedHere {
+		// A marker that was stored by its own rename has equal times. It has a proposed ID, which no put in place gives.
+		hasReplacedMarker := earlier.isStored() && later.fileID != earlier.fileID && later.fileID&history.ProposedFileIDBit != 0
+		if err != nil || !earlier.fileType.IsDir() || isRenamedHere || hasReplacedMarker {
 			return err
 		}
 		if earlier.contentVersion == known.contentVersion {

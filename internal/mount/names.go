@@ -40,27 +40,37 @@ func isNameTaken(err error) bool {
 	return kind == history.ConditionAbsent || kind == history.ConditionPrefixAbsent
 }
 
+// getMarkerID returns the ID with which a new marker keeps the inode number of the directory n. The caller holds the mutex.
+func (n *node) getMarkerID() uint64 { return cmp.Or(n.substituteID, n.entry.fileID) }
+
 // addMarker stores a directory that exists only through its files. The caller holds the mutex.
 func addMarker(m *engine.Mutation, directory *node, attributes map[string]string) {
 	body := engine.MakeInlineBody(nil)
 	body.Attributes = engine.EncodeAttributes(attributes)
 	m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: directory.getPath()})
-	fileID := cmp.Or(directory.substituteID, directory.entry.fileID)
-	m.AddContent(history.Change{Kind: history.ChangePut, Path: directory.getPath(), FileID: fileID}, &body)
+	m.AddContent(history.Change{Kind: history.ChangePut, Path: directory.getPath(), FileID: directory.getMarkerID()}, &body)
 }
 
-// storeMarker precedes the removal of child, which may be the last file of a directory without a marker.
-func (f *fileSystem) storeMarker(ctx context.Context, directory, child *node) error {
-	var isNeeded bool
-	if f.runLocked(func() { isNeeded = !directory.entry.isStored() && directory.getPath() != "" }); isNeeded {
+// lacksMarker needs the mutex. The root of an allocation can have no marker.
+func (n *node) lacksMarker() bool { return !n.entry.isStored() && n.getPath() != "" }
+
+// confirmRemoval precedes the removal of child. It returns errOutdatedNode if directory lacks a marker, and may have been renamed.
+func (f *fileSystem) confirmRemoval(ctx context.Context, directory, child *node) (lacksMarker bool, _ error) {
+	if f.runLocked(func() { lacksMarker = directory.lacksMarker() }); lacksMarker {
 		if err := f.confirmUnmarkedDirectories(ctx, directory, currentVersion); err != nil {
-			return err
+			return false, err
 		}
 	}
-	if err := f.refuseUncertainRemoval(directory, child); err != nil || !isNeeded {
+	return lacksMarker, f.refuseUncertainRemoval(directory, child)
+}
+
+// storeMarker precedes the deletion of child, which may be the last file of a directory without a marker.
+func (f *fileSystem) storeMarker(ctx context.Context, directory, child *node) error {
+	isNeeded, err := f.confirmRemoval(ctx, directory, child)
+	if err != nil || !isNeeded {
 		return err
 	}
-	err := f.commitInDirectories(ctx, []*node{directory}, sharedWeight, func(m *engine.Mutation) {
+	err = f.commitInDirectories(ctx, []*node{directory}, sharedWeight, func(m *engine.Mutation) {
 		// Another mount may have removed the whole directory.
 		if child.entry.isStored() || directory.entry.isRemoved {
 			m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: child.getPath()})

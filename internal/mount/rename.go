@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -55,9 +56,6 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 			return err
 		}
 		defer f.Forget(r.source.id, 1)
-		if err := f.storeMarker(ctx, oldParent, r.source); err != nil {
-			return err
-		}
 		f.runLocked(func() { r.target = r.newParent.children[newName] })
 		if r.source == r.target {
 			// The kernel took a cached and a current node of one name for two files.
@@ -179,6 +177,9 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 	if err := f.saveSource(ctx, r); err != nil {
 		return err
 	}
+	if _, err := f.confirmRemoval(ctx, r.oldParent, r.source); err != nil {
+		return err
+	}
 	for _, locked := range []*node{r.source, r.target} {
 		if locked != nil {
 			if err := locked.acquireLock(ctx); err != nil {
@@ -199,7 +200,7 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 			return err
 		}
 		var sourcePath, otherTypePath string
-		err := f.commitInDirectories(ctx, []*node{r.oldParent, r.newParent}, sharedWeight, func(m *engine.Mutation) {
+		err := f.commitRename(ctx, r, sharedWeight, func(m *engine.Mutation) {
 			sourcePath, otherTypePath = r.source.getPath(), r.getOtherTypePath()
 			r.addFileRename(m)
 		}, r.applyFileRename)
@@ -229,6 +230,49 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 				return err
 			}
 		}
+	}
+}
+
+// needsMarker reports whether a rename of or from the directory n stores its marker. The caller holds the mutex.
+func (n *node) needsMarker() bool {
+	return n.lacksMarker() && !n.entry.isRemoved && !n.entry.hasContentAtMarkerPath
+}
+
+// commitRename is commitInDirectories with the missing markers in the same operation, so that a refused rename stores none.
+// That of r.oldParent lets it outlast its last file. That of r.source keeps its inode number, which would otherwise follow the path.
+func (f *fileSystem) commitRename(
+	ctx context.Context, r *rename, weight int64, build func(*engine.Mutation), apply func(*history.Result),
+) error {
+	vacated := []*node{r.oldParent}
+	if r.source.fileType.IsDir() {
+		vacated = append(vacated, r.source)
+	}
+	directories := append(slices.Clone(vacated), r.newParent)
+	for {
+		var marked []*node
+		var hasRootMarker bool
+		err := f.commitInDirectories(ctx, directories, weight, func(m *engine.Mutation) {
+			marked = slices.DeleteFunc(slices.Clone(vacated), func(n *node) bool { return !n.needsMarker() })
+			for _, directory := range marked {
+				addMarker(m, directory, nil)
+			}
+			hasRootMarker = slices.ContainsFunc(marked, (*node).isVolumeRoot)
+			build(m)
+		}, func(result *history.Result) {
+			// The puts of one operation get consecutive content versions, and result has the last one.
+			markerResult := *result
+			for _, directory := range slices.Backward(marked) {
+				markerResult.FileID = directory.getMarkerID()
+				directory.entry.applyContentResult(&markerResult)
+				markerResult.ContentVersion--
+			}
+			apply(result)
+		})
+		// commitInDirectories does not read the marker of a mounted prefix, which another machine may have stored.
+		if !hasRootMarker || findFailedCondition(err) != (history.Condition{Kind: history.ConditionAbsent, Path: r.source.volume.prefix}) {
+			return err
+		}
+		vacated = vacated[1:]
 	}
 }
 
@@ -363,6 +407,9 @@ func (r *rename) moveSource(result *history.Result) {
 }
 
 func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
+	if _, err := f.confirmRemoval(ctx, r.oldParent, r.source); err != nil {
+		return err
+	}
 	var hasFile, isUnknownToKernel bool
 	f.runLocked(func() {
 		hasFile, isUnknownToKernel = r.target != nil && r.target.hasUnpublishedFile(), r.source.lookupCount == 1
@@ -374,16 +421,17 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 	if hasFile {
 		return syscall.ENOTEMPTY
 	}
-	// The marker keeps the inode number, which would otherwise follow the path.
-	if err := f.storeMarker(ctx, r.source, r.source); err != nil {
+	if _, err := f.confirmRemoval(ctx, r.source, r.source); err != nil {
 		return err
 	}
 	var sourcePath, targetPath string
 	var renamed directoryRename
 	var hasUnknownVersions bool
-	err := f.commitInDirectories(ctx, []*node{r.source, r.newParent}, exclusiveWeight, func(m *engine.Mutation) {
+	err := f.commitRename(ctx, r, exclusiveWeight, func(m *engine.Mutation) {
 		sourcePath, targetPath = r.source.getPath(), r.newParent.getPath()+r.newName
-		m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: sourcePath})
+		if !r.source.needsMarker() {
+			m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: sourcePath})
+		}
 		if r.mayReplace {
 			requireNoOtherType(m, targetPath, "/")
 			m.AddCondition(history.Condition{Kind: history.ConditionDirectoryEmpty, Path: targetPath + "/"})

@@ -177,6 +177,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An editor that duplicated a descriptor replaced a colleague's save](mount-editor-counts-as-shell.md)
 - [A full cache disk refused each lock](mount-full-cache-refuses-locks.md)
 - [A mount's memory grew with its concurrent readers](mount-readers-exceed-memory.md)
+- [A refused rename stored a directory's marker](mount-refused-rename-stores-marker.md)
 - [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](names-with-several-types.md)

@@ -27,6 +27,7 @@ var directoryTests = map[string]func(*testing.T, *fixture){
 	"UnmarkedDirectoryWithoutHistory": testUnmarkedDirectoryWithoutHistory,
 	"TimeOfLargeDirectory":            testTimeOfLargeDirectory,
 	"DirectoryTimeFollowsOtherMount":  testDirectoryTimeFollowsOtherMount,
+	"RefusedRenameStoresNoMarker":     testRefusedRenameStoresNoMarker, "RenameStoresMarkers": testRenameStoresMarkers,
 }
 
 // openDirectory returns a descriptor, which refers to the directory as a working directory does.

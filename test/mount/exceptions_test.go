@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +20,6 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugOpenWithoutName": testKnownBugOpenFailsForAnOutdatedName,
 	"KnownBugLockBesideEdit":  testKnownBugFreeLockIsRefusedBesideAnOutdatedEdit,
 	"KnownBugSpareLocks":      testKnownBugFullCacheDiskLimitsLocks,
-	"KnownBugRefusedRename":   testKnownBugRefusedRenameStoresAMarker,
 	"KnownBugUnrefreshedSize": testKnownBugLockBesideOwnEditKeepsEarlierSize,
 }
 
@@ -88,12 +86,4 @@ func testKnownBugFullCacheDiskLimitsLocks(t *testing.T, f *fixture) {
 		require.NoError(t, lockFile(m.openFile("file", os.O_RDONLY), unix.LOCK_SH))
 	}
 	require.ErrorIs(t, lockFile(m.openFile("file", os.O_RDONLY), unix.LOCK_SH), unix.ENOLCK, "the bug is fixed: remove the known issue")
-}
-
-func testKnownBugRefusedRenameStoresAMarker(t *testing.T, f *fixture) {
-	parent := "d/" + strings.Repeat(strings.Repeat("d", 250)+"/", 16)
-	f.PutFile(parent+strings.Repeat("f", client.MaxPathLength-len(parent)), nil)
-	require.ErrorIs(t, os.Rename(f.first.getPath("d"), f.first.getPath("dd")), unix.ENAMETOOLONG)
-	_, err := f.Stat(t.Context(), "d/")
-	require.NoError(t, err, "the bug is fixed: remove the known issue")
 }

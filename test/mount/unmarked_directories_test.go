@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -106,4 +107,42 @@ func testDirectoryReturnsByName(t *testing.T, f *fixture) {
 	writeText(t, file, "new")
 	require.NoError(t, file.Close())
 	f.RequireFile("final/file", []byte("new"))
+}
+
+func testRefusedRenameStoresNoMarker(t *testing.T, f *fixture) {
+	parent := "long/" + strings.Repeat(strings.Repeat("d", 250)+"/", 16)
+	for _, path := range []string{parent + strings.Repeat("f", client.MaxPathLength-len(parent)), "a/b/file", "full/file", "c/file"} {
+		f.PutFile(path, []byte("old"))
+	}
+	require.ErrorIs(t, unix.Rename(f.first.getPath("long"), f.first.getPath("longer")), unix.ENAMETOOLONG)
+	require.ErrorIs(t, unix.Rename(f.first.getPath("a/b"), f.first.getPath("full")), unix.ENOTEMPTY)
+	f.first.requireFile("c/file", "old")
+	f.PutFile("c/file", []byte("theirs"))
+	require.ErrorIs(t, unix.Rename(f.first.getPath("c/file"), f.first.getPath("moved")), unix.ESTALE)
+	for _, marker := range []string{"long/", "a/", "a/b/", "c/"} {
+		f.RequireAbsent(marker)
+	}
+}
+
+func testRenameStoresMarkers(t *testing.T, f *fixture) {
+	for _, path := range []string{"a/b/file", "c/file", "prefix/file", "empty/"} {
+		f.PutFile(path, nil)
+	}
+	parent, source, replaced := f.first.openDirectory("a"), f.first.openDirectory("a/b"), f.second.openDirectory("empty")
+	inodes := []uint64{f.first.statFile("a").Ino, f.first.statFile("a/b").Ino}
+	require.NoError(t, unix.Rename(f.first.getPath("a/b"), f.first.getPath("empty")))
+	require.ErrorIs(t, unix.Unlinkat(replaced, "file", 0), unix.ESTALE)
+	require.NoError(t, errors.Join(unix.Mkdirat(parent, "new", 0o755), unix.Renameat(source, "file", source, "moved")))
+	for _, m := range []*mount{f.first, f.second} {
+		m.openDirectory("empty") // A stat alone may be 1 s old.
+		require.Equal(t, inodes, []uint64{m.statFile("a").Ino, m.statFile("empty").Ino})
+	}
+	require.NoError(t, unix.Rename(f.first.getPath("c/file"), f.first.getPath("moved")))
+	for _, path := range []string{"a/", "c/", "empty/", "empty/moved"} {
+		f.RequireFile(path, nil)
+	}
+
+	m := f.startMount(f.GetName() + "/prefix")
+	f.PutFile("prefix/", nil)
+	require.NoError(t, unix.Rename(m.getPath("file"), m.getPath("moved")))
 }
