@@ -86,7 +86,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | `put -` as PID 1 misses an early signal | [A discarded signal leaves no trace](bugs/open-early-signal-misses-pid-1.md) | Sound. Only refusing every stream as PID 1 would prevent it |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
 | Disjoint locked ranges conflict | [A rebase caused three losses, and was reverted](bugs/open-mount-disjoint-ranges-conflict.md) | Sound, after a real attempt. It is a refusal |
-| A lock beside unsaved changes keeps the earlier size | [None](bugs/open-mount-unrefreshed-lock-keeps-size.md) | **Fix left.** The entry names a failed `GETATTR`. The lock itself could also get `ESTALE`, since the save must conflict |
+| A lock beside unsaved changes keeps the earlier size | [None](bugs/mount-unrefreshed-lock-keeps-size.md) | **Fixed since.** The lock gets `ESTALE`, since the save must conflict |
 | An unlock skips the mapping of a shortened file | [An invalidation can discard the smaller size](bugs/open-mount-unlock-skips-shortened-mapping.md) | **Fix left,** after a partial one. The lock file's lock could last until the mapped file's own unlock has saved it, at the risk of long waits |
 | A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | Sound, after a real attempt that narrowed it |
 | An unlock publishes an unrelated file | [A lock file and its data make the same calls](bugs/open-mount-unlock-publishes-unrelated-file.md) | Sound, after a partial fix |

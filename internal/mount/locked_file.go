@@ -245,7 +245,7 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 	if err := n.acquireLock(ctx); err != nil {
 		return err
 	}
-	var hasOthersEdit, needsEmptyCache bool
+	var hasOthersEdit, hasShorterEdit, needsEmptyCache bool
 	f.runLocked(func() {
 		if isOvertaken := n.entry.stamp != previous && current.version < n.entry.version; isOvertaken {
 			current = n.entry
@@ -266,6 +266,9 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 			h.isUnrefreshed = isUnrefreshed
 		}
 		hasOthersEdit = isUnrefreshed && current.fileID == n.entry.fileID && n.isEditReadWithoutSave(handles)
+		// The kernel sends no read beyond its size, so the holder would find the end of the file there instead of ESTALE.
+		hasShorterEdit = isUnrefreshed && current.fileID == n.entry.fileID && n.edit != nil && n.edit.size < current.size &&
+			slices.ContainsFunc(handles, func(h *fileHandle) bool { return h.isReadable })
 		needsEmptyCache = needsEmptyCache || isUnrefreshed
 	})
 	n.releaseLock()
@@ -274,6 +277,9 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 	}
 	if hasOthersEdit {
 		return fmt.Errorf("%w: another process has unsaved changes to an earlier version of the locked file", engine.ErrConflict)
+	}
+	if hasShorterEdit {
+		return fmt.Errorf("%w: the locked file has unsaved changes to an earlier, shorter version", engine.ErrConflict)
 	}
 	return nil
 }

@@ -164,6 +164,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A full cache disk and a restart hid a conflict](mount-full-cache-loses-bases.md)
 - [A copy of another user's log had an outdated base](mount-read-of-appends-is-outdated.md)
 - [A lock left the kernel with the earlier size of its file](mount-lock-leaves-earlier-size.md)
+- [A lock that could not update a file kept its earlier size](mount-unrefreshed-lock-keeps-size.md)
 - [An unlock succeeded although its writes were in a conflict copy](mount-unlock-hides-shared-conflict.md)
 - [A mapped write counted for another process](mount-mapped-write-has-another-writer.md)
 - [A mapping erased a write through its process's other descriptor](mount-mapping-erases-joined-write.md)
@@ -388,7 +389,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A mount may not trace its caller: a long writev can be torn, and mkdir can get ESTALE](open-mount-untraced-call-is-misjudged.md)
 - Open: [An open file is pruned after its replacement](open-mount-open-file-is-pruned.md)
 - Open: [Changes to disjoint locked ranges conflict](open-mount-disjoint-ranges-conflict.md)
-- Open: [A lock that cannot update a file keeps its earlier size](open-mount-unrefreshed-lock-keeps-size.md)
 - Open: [An unlock skips the mapping of a locked file that was shortened](open-mount-unlock-skips-shortened-mapping.md)
 - Open: [An unlock publishes an unrelated, incomplete file](open-mount-unlock-publishes-unrelated-file.md)
 - Open: [An open fails in a directory that is replaced twice during the call](open-mount-swapped-directory-is-stale.md)

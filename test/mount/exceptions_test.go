@@ -4,7 +4,6 @@ package mount
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"testing"
 
@@ -20,7 +19,6 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugOpenWithoutName": testKnownBugOpenFailsForAnOutdatedName,
 	"KnownBugLockBesideEdit":  testKnownBugFreeLockIsRefusedBesideAnOutdatedEdit,
 	"KnownBugSpareLocks":      testKnownBugFullCacheDiskLimitsLocks,
-	"KnownBugUnrefreshedSize": testKnownBugLockBesideOwnEditKeepsEarlierSize,
 }
 
 func testKnownBugSuccessorOfARenamedDirectoryHasUnequalInodes(t *testing.T, f *fixture) {
@@ -62,18 +60,6 @@ func testKnownBugFreeLockIsRefusedBesideAnOutdatedEdit(t *testing.T, f *fixture)
 	runInChild("os.pwrite(descriptor, b'aa', 0)")
 	require.NoError(t, writeLockedRange(f.second.openFile("file", os.O_RDWR), "bb", 2))
 	require.ErrorIs(t, lockRange(ours, unix.F_RDLCK, 4, 2), unix.ESTALE, "the bug is fixed: remove the known issue")
-}
-
-func testKnownBugLockBesideOwnEditKeepsEarlierSize(t *testing.T, f *fixture) {
-	f.PutFile("file", []byte("...."))
-	runWithoutFork(func() {
-		ours := f.first.openFile("file", os.O_RDWR)
-		writeTextAt(t, ours, "aa", 0)
-		f.second.writeFile("file", "....bb")
-		require.NoError(t, lockRange(ours, unix.F_RDLCK, 4, 2))
-		_, err := ours.ReadAt(make([]byte, 2), 4)
-		require.ErrorIs(t, err, io.EOF, "the bug is fixed: remove the known issue")
-	})
 }
 
 func testKnownBugFullCacheDiskLimitsLocks(t *testing.T, f *fixture) {

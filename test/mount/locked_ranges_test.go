@@ -49,3 +49,21 @@ func testUnlockReportsSharedConflict(t *testing.T, f *fixture) {
 	require.ErrorIs(t, other.Sync(), syscall.ESTALE)
 	require.ErrorIs(t, lockRange(ours, unix.F_UNLCK, 0, 2), syscall.ESTALE)
 }
+
+func testLockBesideOwnShorterEdit(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("...."))
+	theirs := f.second.openFile("file", os.O_RDWR)
+	runWithoutFork(func() {
+		ours := f.first.openFile("file", os.O_RDWR)
+		writeTextAt(t, ours, "aa", 0)
+		require.NoError(t, writeLockedRange(theirs, "b", 3))
+		require.NoError(t, lockRange(ours, unix.F_WRLCK, 0, 2), "the size is unchanged")
+		require.NoError(t, writeLockedRange(theirs, "bb", 4))
+		require.ErrorIs(t, lockRange(ours, unix.F_WRLCK, 4, 2), syscall.ESTALE)
+		waitUntil(t, func() bool { return lockRange(theirs, unix.F_WRLCK, 4, 2) == nil })
+		require.ErrorIs(t, lockRange(theirs, unix.F_WRLCK, 0, 2), syscall.EAGAIN, "the earlier range is still held")
+		require.ErrorIs(t, ours.Close(), syscall.ESTALE)
+	})
+	f.RequireFile("file", []byte("...bbb"))
+	require.Equal(t, []string{"aa.."}, f.second.readConflictCopies())
+}

@@ -33,6 +33,7 @@ func TestLocks(t *testing.T) {
 		"MappingKeepsOtherWrites": testMappingKeepsOtherWrites, "OpenUnderLockIsJoined": testOpenUnderLockIsJoined,
 		"LocksGiveCurrentSize": testLocksGiveCurrentSize, "LockSetsSizeWithoutStat": testLockSetsSizeWithoutStat,
 		"MappedWriteBesideIdleMapping": testMappedWriteBesideIdleMapping,
+		"LockBesideOwnShorterEdit":     testLockBesideOwnShorterEdit,
 		"LockedRangeHidesNoConflict":   testLockedRangeHidesNoConflict, "UnlockReportsSharedConflict": testUnlockReportsSharedConflict,
 		"ConcurrentReleasesSaveMapping": testConcurrentReleasesSaveMapping, "UnlocksKeepTruncatedSize": testUnlocksKeepTruncatedSize,
 	})
