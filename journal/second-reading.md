@@ -87,14 +87,14 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
 | Disjoint locked ranges conflict | [A rebase caused three losses, and was reverted](bugs/open-mount-disjoint-ranges-conflict.md) | Sound, after a real attempt. It is a refusal |
 | A lock beside unsaved changes keeps the earlier size | [None](bugs/mount-unrefreshed-lock-keeps-size.md) | **Fixed since.** The lock gets `ESTALE`, since the save must conflict |
-| An unlock skips the mapping of a shortened file | [An invalidation can discard the smaller size](bugs/open-mount-unlock-skips-shortened-mapping.md) | **Fix left,** after a partial one. The lock file's lock could last until the mapped file's own unlock has saved it, at the risk of long waits |
+| An unlock skips the mapping of a shortened file | [An invalidation can discard the smaller size](bugs/open-mount-unlock-skips-shortened-mapping.md) | Sound since a further attempt. A lock file's lock that lasted until the mapped file's own unlock deadlocked programs that map nothing |
 | A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | Sound, after a real attempt that narrowed it |
 | An unlock publishes an unrelated file | [A lock file and its data make the same calls](bugs/open-mount-unlock-publishes-unrelated-file.md) | Sound, after a partial fix |
-| Cached pages outlast a lock on a replaced file | [Only failing the lock would prevent it](bugs/mount-broken-lock-reads-later-version.md) | **Fix left.** While that lock is held, the mount could give `ESTALE` to the other process's reads too, so that nothing fills the pages |
+| Cached pages outlast a lock on a replaced file | [Only failing the lock would prevent it](bugs/mount-broken-lock-reads-later-version.md) | Sound since two attempts. `ESTALE` for the other process's reads killed it with `SIGBUS`, and dropping its pages left a race |
 | `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | **Fix left,** which breaks a released promise: refuse a bare version on a reused name. A history that starts above its predecessor's would keep that promise, but needs a format. Neither was built |
 | A repeated `put -r` restores a directory | [None was tried](bugs/open-repeated-put-restores-directory.md) | **Fix left.** Give a directory an intent, and create it again only for a file that is still to be stored |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
-| A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. **Fix left** for the directory: a mount that may write could store the marker at the collision, so that the others adopt its number |
+| A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. Sound for the directory since an attempt: a marker that was stored at the collision helped in one order of lookups out of three |
 | A refused rename stores a marker | [None](promise-review.md#exceptions) | **Fixed since.** [The marker and the rename are one operation](bugs/mount-refused-rename-stores-marker.md) |
 | The status names no file after a search of 2 s | [None](promise-review.md#exceptions) | **Fix left.** Each search starts at the first file, and could resume from a cursor instead |
 

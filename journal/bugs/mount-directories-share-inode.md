@@ -11,6 +11,16 @@ Found by an independent test of the mount, by a model.
 **Rejected.** A random ID at the rename would change the inode number at each first rename. A generation in the parent's marker fails for the root, which has none.
 The successor cannot know of the rename from anything at its own path, so equal numbers on all mounts are given up, but only for directories that had one number before.
 
+**Failed attempt** at equal numbers. The lookup that found the collision stored the successor's marker with its random number. Two mounts then looked up both directories, once in each order:
+
+| First lookup | Unchanged | With the marker |
+|---|---|---|
+| Both: the renamed directory | The successor's numbers differ | All are equal |
+| Both: the successor | The renamed directory's numbers differ | The same |
+| One of each | Both directories' numbers differ | The same |
+
+So it helped in one order of three. In two, a mere `stat` had changed the allocation, and the successor outlasted its files. It is not merged.
+
 **Left.** If the kernel has forgotten the first directory, the second shows its number.
 
 **Test.** `TestFiles/DirectoryInodes`, which failed before.

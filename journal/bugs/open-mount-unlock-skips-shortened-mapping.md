@@ -7,3 +7,6 @@ At first it did so for each such file, which an independent test, by a model, fo
 It now does so only if the open file has adopted a shorter version, or has several inodes in the kernel (`TestLocks/UnlockSavesOtherMapping`).
 
 A time limit after the adoption would end the exception, but a later `lseek` could then get the earlier size, and a write would follow a gap of zeros. The mount does not learn whether the kernel has accepted a size.
+
+**Failed attempt.** The unlock of the lock file returned at once, and the mount released it only after the skipped file's own lock. The next holder then missed the mapped write in 0 of 5 rounds, instead of 5.
+But a process that took the lock file again while it held the other lock deadlocked in 5 of 5 rounds, instead of 0, until the test released that lock after 5 s. It had mapped nothing: the kernel reports no mapping, so each descriptor that can read and write counts. That hang is worse than the bug, so it is not merged.
