@@ -135,3 +135,23 @@ The first passed. The third had [a refusal](bugs/false-conflict-beside-old-disks
 In the second, with `-race`, puts of `TestSlowNodeIsNamedAndRetired`, `TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks` and `TestRollingUpgradeFailsNoRequest` got no reply from most nodes for 4 s. The last two failed within seconds of each other, in separate clusters.
 That fits a stall of the machine's disk, which nothing measured then, so the cause is unproven. Another process had been deleting build outputs, but repeating that stalled no sync.
 A put through the CLI outlasts a frozen filesystem for 3.6 s, and not for 4.5 s, with this commit as with a80a3508.
+
+## The refusal with an uncertain base
+
+At 789ef861, a first attempt can get "members no longer know which writes preceded this one" in two ways.
+
+**The members' logs begin after the write.** By reading, that needs all but four of the reporters to have restarted or joined since the write's start.
+A temporary trace logged each uncertain base, also without a conflict, in five runs with all episodes except the mounts'. Among 154,726 operations it found two, while all nodes started after `kill-all`, where no rule requires service.
+One run of the controllers' episodes at 15d5827d had none either, so it did not confirm the reverted rule as the cause.
+
+**The gateway did not run for 0.5 s.** That is the [known issue of a paused gateway](bugs/gradual-arrival-at-paused-gateway.md), and the checker excuses only the injector's own pauses.
+Four stops of 0.6 s by another process, during the controllers' episodes, gave two violations of P6 with that message. So a stall of the machine explains the failed run as well as the reverted rule does.
+No test has changed. After such a failure, the lines with "machine:" in `faults.log` show whether the injector stalled too.
+
+## A sole survivor's test on a fraction of a core
+
+With `-race`, the three controllers and ten nodes of `TestDiskFromBeforeASoleSurvivorRejoinsIt` need 8.5% of a core while idle, and the first creations of allocations took 120 to 220 ms of CPU each.
+A quarter of the time on one pinned, shared core gave the process only 10% of that core. It failed three times in three, always among the 300 creations that precede the scenario, with a sixth of its CPU time in TLS handshakes.
+Unpinned and in its own session, the same signals left it 16% of a core, and it passed twice in two, after about 400 s. So the process was saturated, and the test is unchanged.
+
+Two of those failures had "completed no read for 3s". By reading, `monitorProgress` abandons each read after 1 s, so a controller whose reads all take longer counts as hung. That is only a refusal, and no change was tried.

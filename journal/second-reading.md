@@ -68,6 +68,18 @@ A third model read these. The omitted files only gained cases, followed a signat
 | `TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds` | Rounds of 1.5 s instead of 2 s | It now [fails for the cause that it names](bugs/read-beside-slow-rounds.md). No test has the read's own limit at 2 s |
 | The scripts of ffmpeg behind nginx, and of full members | A fixed delay instead of a race, and smaller files | Expected failures with the same check, which now show dependably |
 
+### The revert 6a238602, and a26a2b11
+
+A fourth model read these two commits, and ran the named tests and mutants.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's conflicts, and the conflict model's disks | The excuse for two old disks is back, and the model has one | **Weaker, by a [documented rule](../docs/guarantees.md).** Both packages equal those from before the reverted fix. The excuse covers only a write that at most 7 members stored |
+| `TestOldDisksMakeTheBaseUncertain`, and two mutants | They went with their rule | The earlier expected failure is back |
+| Two tests and two expected failures of a write that overlaps an unacknowledged one | Deleted, although they show the reason for the revert | **Weaker, and restored** as `TestUnacknowledgedWriteConflictsBesideRestartedMembers` and `TestBaseReadFindsConflictBesideLaggingMembers`. Both fail at 15d5827d |
+| Two expected failures of renamed, lost files | They became ordinary tests | Stricter: each also reads the earlier content, and requires its release after a deletion |
+| The mutant `batch-moves-unrecorded-file` | It names another test, because a prune can now derive the extents that the former one needs | As strict: the same edit, which is detected, like those of the three new mutants |
+
 ## Arguments for the open losses and wrong answers
 
 *Sound* means that a real attempt failed, or that no complete fix is possible. *Fix left* means that one is untried, even if it costs availability or compatibility.

@@ -21,4 +21,5 @@ A member of wire version 3 does not send it, and so counts as restarted for a co
 
 **Why it was reverted.** It reported a real conflict as "unavailable" beside members that had restarted, or had had no batch since they loaded their replica.
 `TestPromisesHoldDuringOperatorProcedures/controllers` then saw that refusal with at most two nodes impaired, which breaks P6. An ordinary restart is far more common than two old disks, and the false conflict loses nothing.
-That this rule caused the refusal is inferred from its message; the run was not repeated with a trace.
+That this rule caused the refusal is inferred from its message; the run was not repeated with a trace. A gateway that stalls for half a second [gives the same message](../flaky-tests.md#the-refusal-with-an-uncertain-base).
+`TestUnacknowledgedWriteConflictsBesideRestartedMembers` and `TestBaseReadFindsConflictBesideLaggingMembers` fail with the reverted rule.
