@@ -130,7 +130,7 @@ Two tests that timed out with `-race` had [a cause in the product](bugs/slow-con
 
 ## Three runs of CI on 15d5827d
 
-The first passed. The third had [a refusal](bugs/false-conflict-beside-old-disks.md), whose probable cause was reverted, and [a false conflict on a mount](bugs/open-locked-save-conflicts-after-quorum-loss.md).
+The first passed. The third had [a refusal](bugs/false-conflict-beside-old-disks.md), whose probable cause was reverted, and [a false conflict on a mount](bugs/locked-save-conflicts-after-quorum-loss.md).
 
 In the second, with `-race`, puts of `TestSlowNodeIsNamedAndRetired`, `TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks` and `TestRollingUpgradeFailsNoRequest` got no reply from most nodes for 4 s. The last two failed within seconds of each other, in separate clusters.
 That fits a stall of the machine's disk, which nothing measured then, so the cause is unproven. Another process had been deleting build outputs, but repeating that stalled no sync.

@@ -67,6 +67,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 }
 
 // commitIfUnchanged returns engine.ErrConditionFailed if the edit would replace a version that it is not based on.
+// An edit with isOnlyCreation remains if the name has another's content, so that a later change conflicts, and a lock adopts that.
 func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 	e, deadline := n.edit, time.Now().Add(f.config.Timeout)
 	for attemptCount := 1; ; attemptCount++ {
@@ -77,7 +78,7 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		case e.shared.source != nil && !hasOtherAttributes(err):
 			f.runLocked(func() { e.shared = sharedContent{} })
 			continue
-		case e.size > 0 && !hasOtherAttributes(err):
+		case e.size > 0 && !hasOtherAttributes(err) && !isNameTaken(err):
 			return err
 		case attemptCount > 1 && time.Now().After(deadline):
 			return fmt.Errorf("%w: other changes preceded each of %d attempts", engine.ErrUnavailable, attemptCount)
@@ -88,6 +89,14 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		if readErr != nil {
 			return readErr
 		}
+		isRegular := current.isStored() && current.fileType.IsRegular()
+		if e.isOnlyCreation && isRegular && len(e.attributes) > 0 {
+			if err := f.commitEditAttributes(ctx, n, current.fileID); err != nil && !errors.Is(err, engine.ErrConditionFailed) {
+				return err
+			}
+			continue
+		}
+		var isRedundant bool
 		f.runLocked(func() {
 			switch {
 			case current.stamp == n.entry.stamp:
@@ -96,16 +105,39 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 			case e.isAppend && current.fileID == n.entry.fileID:
 				n.adoptVersion(&current)
 				err = nil
-			case e.size == 0 && current.size == 0 && current.isStored() && current.fileType.IsRegular():
+			case e.size == 0 && current.size == 0 && isRegular:
 				// Two empty files are equal, so programs may create or truncate a lock file concurrently.
-				n.entry, err = current, nil
+				// A second creation stores nothing, because a new version would outdate the base of the lock's holder.
+				isRedundant = n.isUnpublished() && len(e.attributes) == 0
+				if n.entry, err = current, nil; isRedundant {
+					f.endSavedEdit(n, &current)
+				}
+			case e.isOnlyCreation && isRegular:
+				isRedundant, err = true, nil
+			case n.isOwnEmptyCreation(&current):
+				n.adoptCreation(&current)
+				err = nil
 			}
 		})
 		if err != nil {
 			return err
 		}
 		go f.invalidatePages(n)
+		if isRedundant {
+			if f.removeUnsavedContent(e); n.edit == nil {
+				e.draft.Discard()
+			}
+			return nil
+		}
 	}
+}
+
+// commitEditAttributes moves the attribute changes of the edit of n to the file with fileID, which has its name, and keeps that content.
+func (f *fileSystem) commitEditAttributes(ctx context.Context, n *node, fileID uint64) error {
+	return f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
+		m.AddCondition(stamp{fileID: fileID}.makeCondition(n.getPath()))
+		m.AddChange(n.edit.attributes.makeChange(n.getPath()))
+	}, func(*history.Result) { clear(n.edit.attributes) })
 }
 
 // readOwnName returns what is stored under the name of n.
@@ -183,10 +215,16 @@ func (f *fileSystem) applySave(n *node, result *history.Result, prepared *conten
 	n.entry.content = prepared.MakeVersion(n.volume.makeEntrySource(n.getPath(), &n.entry))
 	n.volume.quota.usedBytes += e.size - previous.size
 	n.volume.quota.totalBytes += e.draft.GetWrittenSize()
-	n.entry.size, n.entry.attributes, n.edit = e.size, engine.DecodeAttributes(prepared.Body.Attributes), nil
-	if e.isAppend {
+	n.entry.size, n.entry.attributes = e.size, engine.DecodeAttributes(prepared.Body.Attributes)
+	f.endSavedEdit(n, &previous)
+}
+
+// endSavedEdit ends the edit of n once n.entry has its content, and has replaced previous. The caller holds both locks.
+func (f *fileSystem) endSavedEdit(n *node, previous *entry) {
+	e := n.edit
+	if n.edit = nil; e.isAppend {
 		n.entry.appendBase = previous.appendBase
-		n.volume.bases.recordAppend(n.getPath(), e.saver, &previous, n.entry.stamp)
+		n.volume.bases.recordAppend(n.getPath(), e.saver, previous, n.entry.stamp)
 	} else {
 		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, &n.entry)
 		if e.isRedirected {

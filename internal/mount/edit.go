@@ -32,7 +32,8 @@ const unprunedVersion = math.MaxUint64
 // An edit only moves up in this table, except that appending becomes replacing. It ends in one of three ways:
 //   - A save stores it under its name (applySave). The next change begins another edit.
 //   - A save stores it as a conflict copy (commitConflictCopy). The node then is that copy, and node.failure is errConflict.
-//   - It is dropped (dropEdit) once no handle can continue it, if the file was removed or the last save has failed.
+//   - It is dropped (dropEdit) once no handle can continue it, if the file was removed, the last save has failed,
+//     or it has isOnlyCreation and the name has another's content.
 //
 // A failed save sets hasFailed, leaves the content in the cache directory, and keeps the edit for the next close or fsync.
 type edit struct {
@@ -51,6 +52,8 @@ type edit struct {
 	writers map[int]bool
 	appendState
 	editLocks
+	// isOnlyCreation means that an open without O_TRUNC has begun the edit, and that no change has followed. It replaces no content.
+	isOnlyCreation bool
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated bool
 	// isPartial means that the draft has lost its unchanged ranges, so it can only be a conflict copy.
@@ -191,6 +194,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 		return err
 	}
 	e := n.edit
+	e.isOnlyCreation = false
 	err = change.apply(ctx, e)
 
 	f.mutex.Lock()

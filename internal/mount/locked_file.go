@@ -41,7 +41,8 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	isTaken := errors.Is(err, syscall.EEXIST)
 	if isTaken {
 		created, err = f.readOwnName(ctx, n)
-		if err == nil && (!created.isPresent() || !created.fileType.IsRegular() || e.size > 0) {
+		f.runLocked(func() { isTaken = !n.isOwnEmptyCreation(&created) })
+		if err == nil && isTaken && (!created.isPresent() || !created.fileType.IsRegular() || e.size > 0) {
 			return f.saveEdit(n)
 		}
 	}
@@ -56,15 +57,26 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	if isTaken && created.size > 0 {
 		n.setAdoptedVersion(&created)
 	}
-	n.entry, n.hasOutdatedPages = created, isTaken
-	for _, h := range n.handles {
-		h.base = created.stamp
-	}
+	n.adoptCreation(&created)
+	n.hasOutdatedPages = isTaken
 	if isTaken || (e.size == 0 && len(e.attributes) == 0) {
 		n.edit = nil
 		go e.draft.Discard()
 	}
 	return nil
+}
+
+// isOwnEmptyCreation reports whether found is what publishName has stored for n with an unknown outcome. The caller holds the mutex.
+func (n *node) isOwnEmptyCreation(found *entry) bool {
+	return n.isUnpublished() && found.fileID == n.entry.fileID && found.size == 0
+}
+
+// adoptCreation makes created the base of the unpublished node n, and of its handles. The caller holds both locks.
+func (n *node) adoptCreation(created *entry) {
+	n.entry = *created
+	for _, h := range n.handles {
+		h.base = created.stamp
+	}
 }
 
 // mayHaveMappedWrites needs the mutex. The kernel reports no mapping, and writes its pages only for a sync, a close or an invalidation.

@@ -225,6 +225,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 			n.volume.bases.recordSave(n.getPath(), opener, created.stamp, &created)
 		} else if !created.isStored() {
 			f.beginEdit(n, opener)
+			n.edit.isOnlyCreation = in.Flags&syscall.O_TRUNC == 0
 		}
 		f.addHandle(n, opener, in.Flags, &out.OpenOut)
 		f.fillEntry(n, &out.EntryOut, true)

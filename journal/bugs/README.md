@@ -430,4 +430,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The marker of a working copy failed backups and other accounts' commands](marker-refused-backups.md)
 - [`put -r --dry-run` hid the conflict of a repeated creation](dry-run-hid-conflict-of-repetition.md)
 - [A merge into a younger copy of a working copy is not detected](open-merge-into-younger-copy.md)
-- [A save under a lock got a conflict after a loss of the quorum](open-locked-save-conflicts-after-quorum-loss.md)
+- [A save under a lock got a conflict after a loss of the quorum](locked-save-conflicts-after-quorum-loss.md)

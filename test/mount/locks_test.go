@@ -36,6 +36,8 @@ func TestLocks(t *testing.T) {
 		"LockBesideOwnShorterEdit":     testLockBesideOwnShorterEdit,
 		"LockedRangeHidesNoConflict":   testLockedRangeHidesNoConflict, "UnlockReportsSharedConflict": testUnlockReportsSharedConflict,
 		"ConcurrentReleasesSaveMapping": testConcurrentReleasesSaveMapping, "UnlocksKeepTruncatedSize": testUnlocksKeepTruncatedSize,
+		"LateCreationKeepsLockedVersion": testLateCreationKeepsLockedVersion, "LateCreationKeepsContent": testLateCreationKeepsContent,
+		"UncertainCreationIsNoConflict": testUncertainCreationIsNoConflict,
 	})
 }
 

@@ -1,0 +1,22 @@
+# A save under a lock got a conflict after a loss of the quorum
+
+Found by `TestMountsKeepSavesUnderFaults`, once, on 15d5827d.
+
+**Symptom.** Three mounts created one file and asked for its `fcntl` lock just as the quorum was lost. Two got `EIO`, with an unknown outcome. The third got the lock after the quorum returned, and wrote a record, but its close got `ESTALE`.
+The record was in a conflict copy, and the file was empty.
+
+**Cause.** `O_CREAT` alone stores nothing until a lock or the release. After the failed lock, the release saved the empty file, and found the name taken. Because two empty files are equal, it then stored a new content version, which outdated the holder's base.
+The fault only makes a program close a new file without having locked it. An earlier attempt without a fault had passed, and this cause was recorded as a wrong guess. The release runs after the close has returned, so that attempt probably did not wait for it.
+
+Two more mistakes had the same source:
+
+- If the holder had already saved, the release made an empty conflict copy. With last-writer-wins it would replace the content, although the program had neither truncated nor written.
+- If a lock had stored the empty file with an unknown outcome, the content that the program had written conflicted with that, its own file.
+
+**Fix.** A creation that finds its name taken stores no content. If both files are empty, it becomes the stored one. If the open had no `O_TRUNC` and nothing was written, it also leaves a file with content as it is, and changes only the attributes that the program has set. A later write through that descriptor still conflicts.
+An empty file with the node's own ID is its base.
+
+**Tests.** `testLateCreationKeepsLockedVersion`, `testLateCreationKeepsContent` and `testUncertainCreationIsNoConflict`.
+Three mounts also created and locked 200 names at random times, while 4 nodes were paused or killed in 10 rounds. One run before the fix had 13 `ESTALE` and 16 conflict copies in 600 operations, and one run after it had none.
+
+**Cost.** One more quorum read when the first save of a file finds its name taken. The truncation of a stored, empty file is still a save, so one without the lock conflicts with the holder's write.

@@ -1,0 +1,128 @@
+//go:build linux
+
+package mount
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+// These tests open a file with O_CREAT while its name is absent, and store that name before the mount does.
+
+// startMeteredMount also returns a function that waits until saveCount saves have ended, because the save at a release follows the close.
+func (f *fixture) startMeteredMount() (_ *mount, waitForSaves func(saveCount int)) {
+	address := fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(f.T, 1))
+	return f.startMount("--metrics-listen", address, f.GetName()), func(saveCount int) {
+		waitUntil(f.T, func() bool {
+			response, err := http.Get("http://" + address + "/metrics")
+			require.NoError(f.T, err)
+			defer response.Body.Close()
+			metrics, err := io.ReadAll(response.Body)
+			require.NoError(f.T, err)
+			return strings.Contains(string(metrics), fmt.Sprintf("ostraka_mount_save_duration_seconds_count %d\n", saveCount))
+		})
+	}
+}
+
+func testLateCreationKeepsLockedVersion(t *testing.T, f *fixture) {
+	creator, waitForSaves := f.startMeteredMount()
+	for index, flags := range []int{os.O_RDWR, os.O_RDONLY, os.O_WRONLY | os.O_TRUNC} {
+		name := fmt.Sprint("file-", index)
+		late, holder := creator.openFile(name, os.O_CREATE|flags), f.first.openFile(name, os.O_RDWR|os.O_CREATE)
+		require.NoError(t, lockRange(holder, unix.F_WRLCK, 0, 0))
+		require.Empty(t, readStart(holder))
+		require.NoError(t, late.Close())
+		waitForSaves(index + 1)
+		writeText(t, holder, "record")
+		require.NoError(t, holder.Close())
+		f.RequireFile(name, []byte("record"))
+	}
+
+	touched, holder := creator.openFile("touched", os.O_WRONLY|os.O_CREATE), f.first.openFile("touched", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, lockRange(holder, unix.F_WRLCK, 0, 0))
+	require.NoError(t, touched.Chmod(0o600))
+	require.NoError(t, touched.Close())
+	writeText(t, holder, "record")
+	require.NoError(t, holder.Close())
+	f.RequireFile("touched", []byte("record"))
+	require.EqualValues(t, 0o600, f.second.statFile("touched").Mode&0o777)
+
+	synced := creator.openFile("synced", os.O_RDWR|os.O_CREATE)
+	f.PutFile("synced", nil)
+	stored := f.RequireFile("synced", nil)
+	require.NoError(t, synced.Sync())
+	require.Equal(t, stored, f.RequireFile("synced", nil))
+	writeText(t, synced, "record")
+	require.NoError(t, synced.Close())
+	f.RequireFile("synced", []byte("record"))
+	require.Empty(t, f.first.readConflictCopies())
+}
+
+func testLateCreationKeepsContent(t *testing.T, f *fixture) {
+	creator, waitForSaves := f.startMeteredMount()
+	createLate := func(name string, flags int) *os.File {
+		late := creator.openFile(name, os.O_RDWR|os.O_CREATE|flags)
+		f.first.writeFile(name, "record")
+		return late
+	}
+	for index, mode := range []string{"last-writer-wins", "strict"} {
+		f.Cluster.MustRun("allocation", "set", f.GetName(), "--conflict-mode", mode)
+		late := createLate(mode, 0)
+		require.NoError(t, late.Sync())
+		require.NoError(t, late.Close())
+		waitForSaves(2 * (index + 1))
+		f.RequireFile(mode, []byte("record"))
+		creator.requireFile(mode, "record")
+	}
+	require.Empty(t, f.first.readConflictCopies())
+
+	// A write or a truncation is still based on the absent name.
+	written := createLate("written", 0)
+	require.NoError(t, written.Sync())
+	writeText(t, written, "late")
+	require.ErrorIs(t, written.Close(), syscall.ESTALE)
+	f.RequireFile("written", []byte("record"))
+	require.NoError(t, createLate("truncated", os.O_TRUNC).Close())
+	waitUntil(t, func() bool { return len(readMatchingFiles(t, f.second.getPath("truncated.conflict-*"))) == 1 })
+	f.RequireFile("truncated", []byte("record"))
+
+	// As on a local disk, the open has found the other mount's file.
+	createLate("renamed", 0)
+	require.NoError(t, os.Rename(creator.getPath("renamed"), creator.getPath("target")))
+	f.RequireFile("target", []byte("record"))
+	creator.requireFile("target", "record")
+}
+
+// testUncertainCreationIsNoConflict stores each empty file with the ID that the mount has chosen, as a lock that times out may.
+func testUncertainCreationIsNoConflict(t *testing.T, f *fixture) {
+	f.PutFile("reference", nil)
+	inodeMask := f.first.statFile("reference").Ino ^ f.RequireFile("reference", nil).FileID
+	for name, isLocked := range map[string]bool{"locked": true, "closed": false} {
+		file := f.first.openFile(name, os.O_RDWR|os.O_CREATE)
+		writeText(t, file, "record")
+		var m engine.Mutation
+		body := engine.MakeInlineBody(nil)
+		m.AddContent(history.Change{Kind: history.ChangePut, Path: name, FileID: f.first.statFile(name).Ino ^ inodeMask}, &body)
+		allocation, err := f.GetHandle().GetEngine().ResolveName(t.Context(), f.GetName())
+		require.NoError(t, err)
+		_, err = f.GetHandle().BeginCall().CommitConditional(t.Context(), allocation.ID, &m, clustertest.ConvergenceTimeout)
+		require.NoError(t, err)
+		if isLocked {
+			require.NoError(t, lockRange(file, unix.F_WRLCK, 0, 0))
+		}
+		require.NoError(t, file.Close())
+		f.RequireFile(name, []byte("record"))
+	}
+}
