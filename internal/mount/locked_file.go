@@ -15,6 +15,9 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 )
 
+// errDroppedCreation refuses a lock on an ID that no other mount will ever see.
+var errDroppedCreation = errors.New("the new file was never stored; open it again to lock it")
+
 // publishName precedes a lock. It stores a new file without its content, so that all mounts lock the same ID.
 // If another mount has created the name first, n becomes that file, as if it had been opened later.
 func (f *fileSystem) publishName(ctx context.Context, n *node) error {
@@ -31,6 +34,9 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 		parent, name, created, isNeeded = n.parent, n.name, n.entry, n.isUnpublished() && n.edit != nil && !n.isUnlinked
 		if failure = omitLostAppends(n.failure); n.edit != nil && n.edit.isFenced {
 			failure = engine.ErrLockLost
+		}
+		if failure == nil && n.isUnpublished() && n.edit == nil && !n.isUnlinked {
+			failure = errDroppedCreation
 		}
 	}); !isNeeded || failure != nil {
 		// The holder would read refused content, and a lock on a conflict copy would not exclude the users of the file.

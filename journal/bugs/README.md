@@ -431,3 +431,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [`put -r --dry-run` hid the conflict of a repeated creation](dry-run-hid-conflict-of-repetition.md)
 - [A merge into a younger copy of a working copy is not detected](open-merge-into-younger-copy.md)
 - [A save under a lock got a conflict after a loss of the quorum](locked-save-conflicts-after-quorum-loss.md)
+- [A lock on a new file that was never stored excluded nobody](lock-on-dropped-creation.md)

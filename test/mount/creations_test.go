@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
@@ -125,4 +126,16 @@ func testUncertainCreationIsNoConflict(t *testing.T, f *fixture) {
 		require.NoError(t, file.Close())
 		f.RequireFile(name, []byte("record"))
 	}
+}
+
+func testDroppedCreationGetsNoLock(t *testing.T, f *fixture) {
+	creator, waitForSaves := f.startMeteredMount()
+	closed, remaining := creator.openFile("lock", os.O_RDONLY|os.O_CREATE), creator.openFile("lock", os.O_RDONLY|os.O_CREATE)
+	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{ReadOnly: new(true)}))
+	require.NoError(t, closed.Close())
+	waitForSaves(1)
+	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{ReadOnly: new(false)}))
+	require.NoError(t, lockFile(f.first.openFile("lock", os.O_RDONLY|os.O_CREATE), unix.LOCK_EX))
+	require.ErrorIs(t, lockFile(remaining, unix.LOCK_EX|unix.LOCK_NB), syscall.EIO)
+	require.ErrorIs(t, lockFile(creator.openFile("lock", os.O_RDONLY|os.O_CREATE), unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
 }

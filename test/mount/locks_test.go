@@ -37,7 +37,7 @@ func TestLocks(t *testing.T) {
 		"LockedRangeHidesNoConflict":   testLockedRangeHidesNoConflict, "UnlockReportsSharedConflict": testUnlockReportsSharedConflict,
 		"ConcurrentReleasesSaveMapping": testConcurrentReleasesSaveMapping, "UnlocksKeepTruncatedSize": testUnlocksKeepTruncatedSize,
 		"LateCreationKeepsLockedVersion": testLateCreationKeepsLockedVersion, "LateCreationKeepsContent": testLateCreationKeepsContent,
-		"UncertainCreationIsNoConflict": testUncertainCreationIsNoConflict,
+		"UncertainCreationIsNoConflict": testUncertainCreationIsNoConflict, "DroppedCreationGetsNoLock": testDroppedCreationGetsNoLock,
 	})
 }
 
