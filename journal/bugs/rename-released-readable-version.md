@@ -39,13 +39,28 @@ It also kept only directly overwritten versions, which missed an editor that sav
   Keeping the moved file itself was rejected: its references would hold replaced content for the snapshot's lifetime. So was waiting for 8 complete members, which a spread allocation cannot establish.
 - For a batch of format 3 that writes and renames, the prune now derives the extents from the file that the batch left at the rename's target (`loadOldFile`).
 
+**A replaced target.** The recorded extents are those at the rename. If the target was replaced, the moved content was released on 8 holders of the replacement. If that was lost later, a deleted snapshot's version at the source was released, although it was the last readable one.
+A second form had no record at all: the snapshot pinned the renamed content itself, and no earlier file existed.
+
+Now the file that records a rename beside a snapshot also records its target (`movedPath`), and a pinned moved file always does. When the pin ends, the prune keeps the file if the target has other content, and the collector needs 8 holders of that content.
+It counts them apart from those of the moved extents, which may be released, so that a replacement on 7 members does not start the timeout of a lost file. The prune reads only replicated keys.
+Its tests are `TestDeletedSnapshotKeepsTheLastReadableVersionOfAReplacedRenamedFile` and the mutants `release-ignores-replacement` and `prune-ignores-replacement`. The simulator's check for needless kept files now also accepts a lost replacement.
+It costs one rewrite of each pinned file that is renamed. With three members down, the versions of a renamed and replaced file stay, like those of any replaced file.
+
+| Option, rejected without being built | Why not |
+|---|---|
+| Follow the file ID | A put without `IfFileID`, or a rename over the file, assigns another |
+| Keep the version while any file that is newer than the rename is unreadable | It would cover each chain of renames. But a spread allocation would check all stripes of those files at each expiry of a snapshot, during which it prunes nothing |
+| Update the target at each later rename | It needs a reverse index, which each rename would read |
+
 **What remains.** Except for the last, these need a rename from before cluster version 4.
 
-- A member that still runs the format 3 release prunes by that release's rule. That has no test, because the tests of pruning run only this release.
+- A member that still runs the format 3 release prunes by that release's rule. That has no test, because the tests of pruning run only this release. No change of this release can reach that member.
 - A rename that expired in format 3 has left no record, so its source equals a deleted path: `TestKnownBugRenameThatExpiredInFormat3ProtectsNoPinnedVersion`.
+  The stored keys are the same for both, so a fix would keep the pinned versions of all deleted files while any file lacks holders. Deleting a snapshot would then free no space beside full or absent members.
 - A batch of format 3 that writes and renames protects only the version that it replaced: `TestKnownBugFormat3BatchThatWritesAndRenamesKeepsOnlyTheReplacedVersion`. For earlier ones, each step of a prune would decode the later batch of every deleted path, which was rejected without a measurement.
   If that batch renames one path twice, only the first target counts.
-- The recorded extents are those at the rename. If the target is replaced, the moved content is released on 8 holders of the replacement, and that is lost later, a deleted snapshot's version at the source is released: `TestKnownBugDeletedSnapshotProtectsNoReplacementOfARenamedFile`. No fix was tried.
+- After a second rename, the recorded target has no file, so a replacement at the last path is not checked: `TestKnownBugDeletedSnapshotProtectsNoReplacementOfAFileThatWasRenamedTwice`. The table above has the options, of which none was built.
 
 **Tests.** Those of `moved_files_test.go`, `early_renames_test.go` and `snapshots_test.go` in `internal/node/gc`, and the mutants `pinned-file-outlasts-rename`, `pinned-moved-file-records-no-rename`, `format-3-batch-moves-unrecorded-file`, `batch-moves-unrecorded-file`, `format-3-prunes-rename`, `rename-overtakes-prune`, `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
 

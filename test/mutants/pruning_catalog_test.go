@@ -7,6 +7,8 @@ const (
 	pinnedRenameTest  = "internal/node/gc.TestDeletedSnapshotKeepsTheLastReadableVersionOfARenamedFile"
 )
 
+const replacedRenameTest = "internal/node/gc.TestDeletedSnapshotKeepsTheLastReadableVersionOfAReplacedRenamedFile"
+
 var _ = registerMutants([]mutant{
 	{"prune-before-replication", absentMembersTest, []edit{{"node/gc/prune.go", "header.MissingFragments == 0", "true"}}},
 	{"prune-counts-lagging-members", absentMembersTest, []edit{{"node/gc/prune.go", " && reply.Committed >= request.Version", ""}}},
@@ -24,6 +26,12 @@ var _ = registerMutants([]mutant{
 	}},
 	{"pinned-moved-file-records-no-rename", pinnedRenameTest, []edit{
 		{"replication/history/prune.go", "a.preserveRename(path, version, isPinned)", "a.preserveRename(path, version, false)"},
+	}},
+	{"release-ignores-replacement", replacedRenameTest, []edit{
+		{"node/gc/holders.go", "h.addFile(kept.Replacement)", "h.addFile(nil)"},
+	}},
+	{"prune-ignores-replacement", replacedRenameTest, []edit{
+		{"replication/history/moved_files.go", " || a.hasReplacement(old)", ""},
 	}},
 	{"format-3-batch-moves-unrecorded-file", "internal/node/gc.TestFormat3BatchThatWritesAndRenamesALostFileKeepsItsEarlierVersion", []edit{
 		{"replication/history/successors.go", "target.path != path", "false"},

@@ -43,6 +43,12 @@ func (c *Collector) newHolderCheck(owner cluster.AllocationID) *holderCheck {
 	}
 }
 
+// addSuccessors appends two elements to counts: those of kept.Current and kept.Replacement.
+func (h *holderCheck) addSuccessors(kept history.KeptPath) {
+	h.addFile(kept.Current)
+	h.addFile(kept.Replacement)
+}
+
 // addFile appends an element to counts. A file that is nil or empty counts as held by all members.
 func (h *holderCheck) addFile(file *history.File) {
 	h.counts = append(h.counts, holderCounts{cluster.MemberCount, cluster.MemberCount})

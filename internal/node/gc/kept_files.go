@@ -95,11 +95,15 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 	check.countHolders(func() {
 		var released []string
 		for index, kept := range page {
-			switch counts := check.counts[index]; {
+			currentIndex, replacementIndex := 2*index, 2*index+1
+			switch counts := check.counts[currentIndex]; {
+			case check.counts[replacementIndex].confirmed < SuccessorQuorum:
+				kept.Current = kept.Replacement
+				pass.recordBlocked(kept, check.counts[replacementIndex])
 			case counts.confirmed >= SuccessorQuorum:
 				released = append(released, kept.Path)
 			case kept.IsMoved:
-				pass.moved[kept.Path] = movedPath{kept, counts, check.unconfirmed[index]}
+				pass.moved[kept.Path] = movedPath{kept, counts, check.unconfirmed[currentIndex]}
 			default:
 				pass.recordBlocked(kept, counts)
 			}
@@ -109,12 +113,12 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 	})
 }
 
-// loadNextPage returns the paths that the last release did not finish, or else the next ones. It adds their current files to check.
+// loadNextPage returns the paths that the last release did not finish, or else the next ones. It adds their successors to check.
 func (p *releasePass) loadNextPage(reader kv.Reader, check *holderCheck) (page []history.KeptPath) {
 	for _, path := range p.released {
 		if kept, isFound := history.FindKeptPath(reader, check.owner, path, p.horizon); isFound {
 			page = append(page, kept)
-			check.addFile(kept.Current)
+			check.addSuccessors(kept)
 		}
 	}
 	if len(page) > 0 || p.isScanned {
@@ -125,7 +129,7 @@ func (p *releasePass) loadNextPage(reader kv.Reader, check *holderCheck) (page [
 			return page
 		}
 		page = append(page, kept)
-		check.addFile(kept.Current)
+		check.addSuccessors(kept)
 	}
 	p.isScanned = true
 	return page

@@ -1,6 +1,7 @@
 package gc_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -158,14 +159,87 @@ func TestDeletedSnapshotReleasesTheEarlierVersionOfAReadableRenamedFile(t *testi
 	}
 }
 
-// The pinned version names the extents that were moved, and not the path to which they were.
-func TestKnownBugDeletedSnapshotProtectsNoReplacementOfARenamedFile(t *testing.T) {
+// renameUneditedPinnedFile is renamePinnedFile for a snapshot that pins the renamed content itself.
+func (f *fixture) renameUneditedPinnedFile() (version uint64) {
+	f.client.Put("draft", "pinned")
+	version = f.createSnapshot(history.Snapshot{Name: "first"})
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+	f.overwriteFile("other", 2*history.RetainedRecords)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "other"})
+	f.Clock.Advance(5 * time.Minute)
+	require.Greater(f.t, f.getState().PrunedVersion, version)
+	return version
+}
+
+func TestDeletedSnapshotKeepsTheLastReadableVersionOfAReplacedRenamedFile(t *testing.T) {
+	for name, renameFile := range map[string]func(*fixture) uint64{
+		"unedited":                 (*fixture).renameUneditedPinnedFile,
+		"edited":                   func(f *fixture) uint64 { return f.renamePinnedFile(func() {}) },
+		"kept before it is pinned": func(f *fixture) uint64 { return f.renamePinnedFile(func() { f.KillNodes(8, 9, 10) }) },
+		"moved file was pinned": func(f *fixture) uint64 {
+			defer f.deleteSnapshot("second")
+			return f.renamePinnedFile(func() { f.createSnapshot(history.Snapshot{Name: "second"}) })
+		},
+	} {
+		for _, isRepaired := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, isRepaired=%t", name, isRepaired), func(t *testing.T) {
+				f := newFixture(t, time.Second)
+				version := renameFile(f)
+				f.client.Put("final", "replacement")
+				f.requireFragmentCount(5*time.Minute, 2)
+				f.loseFile("final")
+				f.deleteSnapshot("first")
+				f.requireFragmentCount(10*time.Minute, 2)
+				f.requireEarlierContent("draft", version, "pinned")
+
+				if isRepaired {
+					f.client.Put("final", "repaired")
+					f.requireFragmentCount(5*time.Minute, 1)
+				} else {
+					f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
+					f.requireFragmentCount(5*time.Minute, 0)
+				}
+				require.Zero(t, f.getState().KeptFileCount)
+				f.RequireConverged(time.Minute)
+			})
+		}
+	}
+}
+
+func TestReplacementOfARenamedFileOnSevenMembersIsNotLost(t *testing.T) {
 	f := newFixture(t, time.Second)
-	f.renamePinnedFile(func() {})
+	f.Collection.Timeouts.LostFile = time.Minute
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.Clock.Advance(time.Minute)
+	version := f.renamePinnedFile(func() {})
 	f.client.Put("final", "replacement")
 	f.requireFragmentCount(5*time.Minute, 2)
-	f.loseFile("final")
+	f.KillNodes(8, 9, 10)
 	f.deleteSnapshot("first")
+	f.requireFragmentCount(time.Hour, 2)
+	f.requireEarlierContent("draft", version, "pinned")
+	f.RestartNodes(8, 9, 10)
+	f.requireFragmentCount(5*time.Minute, 1)
+}
+
+func TestDeletedSnapshotReleasesARenamedAndDeletedFileWithoutThreeMembers(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.renameUneditedPinnedFile()
+	f.KillNodes(8, 9, 10)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
+	f.deleteSnapshot("first")
+	f.requireFragmentCount(time.Minute, 0)
+}
+
+// The pinned version names the target of the first rename, which has no file.
+func TestKnownBugDeletedSnapshotProtectsNoReplacementOfAFileThatWasRenamedTwice(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.renamePinnedFile(func() {})
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "final", Path: "last"})
+	f.client.Put("last", "replacement")
+	f.requireFragmentCount(5*time.Minute, 2)
+	f.loseFile("last")
+	f.deleteSnapshot("first")
+	// With a fix, the pinned version stays, and the count is 2.
 	f.requireFragmentCount(10*time.Minute, 1)
-	t.Skip("known bug: the pinned version at the source is released, although the replaced target is lost")
 }

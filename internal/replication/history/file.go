@@ -195,13 +195,13 @@ func (f *File) Code(c *codec.Codec) {
 	codec.Slice(c, &f.Extents, (*Extent).Code)
 }
 
-func (f *File) codeHeader(c *codec.Codec, movedExtents *[]Extent) {
-	f.codeSummary(c, movedExtents)
+func (f *File) codeHeader(c *codec.Codec, old *oldFile) {
+	f.codeSummary(c, old)
 	codec.Slice(c, &f.Attributes, (*Attribute).Code)
 }
 
-// codeSummary omits or skips oldFile.movedExtents if movedExtents is nil.
-func (f *File) codeSummary(c *codec.Codec, movedExtents *[]Extent) {
+// codeSummary omits or skips the additional fields of oldFile if old is nil.
+func (f *File) codeSummary(c *codec.Codec, old *oldFile) {
 	codec.Uint(c, &f.Version)
 	codec.Int(c, &f.Time)
 	// Most files have their first content and path, so the ID and the content time are relative to those defaults.
@@ -215,7 +215,10 @@ func (f *File) codeSummary(c *codec.Codec, movedExtents *[]Extent) {
 	fields.CodeField(3, f.ContentVersion != 0 && timeOffset != 0, func() { codec.Int(c, &timeOffset) })
 	fields.CodeField(4, f.Digest.IsSet(), func() { c.Array(f.Digest[:]) })
 	fields.CodeUint(8, &f.appendBase)
-	fields.CodeField(9, movedExtents != nil, func() { codec.Slice(c, cmp.Or(movedExtents, new([]Extent)), (*Extent).Code) })
+	fields.CodeField(9, old != nil && old.movedExtents != nil, func() {
+		codec.Slice(c, &cmp.Or(old, new(oldFile)).movedExtents, (*Extent).Code)
+	})
+	fields.CodeField(10, old != nil && old.movedPath != "", func() { c.String(&cmp.Or(old, new(oldFile)).movedPath) })
 	fields.End()
 	if c.IsDecoding() {
 		if f.ID = f.ContentVersion ^ idDifference; f.ContentVersion != 0 {

@@ -112,6 +112,8 @@ type KeptPath struct {
 	// Current is the path's successor: its current file or, with IsMoved, its last one, which was renamed. It is nil after a deletion.
 	Current *File
 	IsMoved bool
+	// Replacement, unless nil, has replaced the renamed file at the target. Only an allocation with snapshots records targets.
+	Replacement *File
 }
 
 // ScanKeptPaths iterates in order over the paths from start that have kept files.
@@ -139,9 +141,11 @@ func ScanKeptPaths(reader kv.Reader, allocation cluster.AllocationID, start stri
 func ScanSuccessorBlobs(reader kv.Reader, allocation cluster.AllocationID) iter.Seq[Blob] {
 	return func(yield func(Blob) bool) {
 		for kept := range ScanKeptPaths(reader, allocation, "") {
-			for index := 0; kept.Current != nil && index < len(kept.Current.Extents); index++ {
-				if extent := &kept.Current.Extents[index]; !extent.IsHole() && !yield(extent.Blob) {
-					return
+			for _, file := range []*File{kept.Current, kept.Replacement} {
+				for index := 0; file != nil && index < len(file.Extents); index++ {
+					if extent := &file.Extents[index]; !extent.IsHole() && !yield(extent.Blob) {
+						return
+					}
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -17,17 +18,20 @@ var movedValue = []byte{1}
 // maxScannedOldFiles bounds the search for a path's last file. With more, the collector decides.
 const maxScannedOldFiles = 16
 
-// oldFile is a superseded file with a field that only pruning reads. Decoding it as a File drops that field.
+// oldFile is a superseded file with fields that only pruning reads. Decoding it as a File drops those fields.
 type oldFile struct {
 	File
 	// movedExtents are those of the file that replaced this one, if the same batch renamed it,
 	// or those of a later file that was renamed while a snapshot may have pinned this one. They hold no references.
 	movedExtents []Extent
+	// movedPath is the target of the rename, if a snapshot may have pinned this file or an earlier one.
+	// The moved content can be released before that snapshot ends, so the file that replaces it there counts as a successor too.
+	movedPath string
 }
 
 // Code implements codec.Value.
 func (f *oldFile) Code(c *codec.Codec) {
-	f.codeHeader(c, &f.movedExtents)
+	f.codeHeader(c, f)
 	codec.Slice(c, &f.Extents, (*Extent).Code)
 }
 
@@ -76,15 +80,14 @@ func (a *applier) keepAtAbsentPath(path string, version uint64) (isKept bool) {
 }
 
 // keepMovedFile keeps the last file of path if version has renamed its replacement, or has renamed it while earlier ones are kept.
+// It also keeps one that a snapshot has pinned, if the target of its rename has other content now.
 func (a *applier) keepMovedFile(path string, version uint64) (isKept bool) {
 	old := a.getSuccessorFinder().loadOldFile(path, version)
 	a.work += keyWork
-	if old.movedExtents != nil {
-		// The batch's record, from which loadOldFile may have derived them, is pruned next.
-		a.storeMovedExtents(path, version, old.movedExtents)
-	}
-	isKept = old.movedExtents != nil || a.isRenamedAfterKeptFile(path, version)
+	isKept = old.movedExtents != nil || a.isRenamedAfterKeptFile(path, version) || a.hasReplacement(old)
 	if isKept {
+		// The batch's record, from which both may have been derived, is pruned next.
+		a.storeRename(path, version, old.movedExtents, a.findMovedPath(path, version))
 		a.setValue(a.keys.makeKeptKey(path, version), movedValue)
 		a.state.KeptFileCount++
 	}
@@ -108,19 +111,50 @@ func (a *applier) getSuccessorFinder() *successorFinder {
 	return a.successors
 }
 
-func (a *applier) storeMovedExtents(path string, version uint64, extents []Extent) {
+func (a *applier) hasPins() bool {
+	pins := &a.state.Snapshots
+	return pins.Count+pins.DeletedCount+pins.EndedCount > 0
+}
+
+func (a *applier) hasReplacement(old *oldFile) bool {
+	if old.movedPath == "" {
+		return false
+	}
+	a.work += keyWork
+	return a.getSuccessorFinder().findReplacement(old) != nil
+}
+
+// findMovedPath returns the oldFile.movedPath for the file that version superseded at path, which may have yet to be stored.
+func (a *applier) findMovedPath(path string, version uint64) string {
+	if !a.hasPins() {
+		return ""
+	}
+	if stored := decodeOldFile(a.getValue(a.keys.makeOldFileKey(path, version))).movedPath; stored != "" {
+		return stored
+	}
+	if target := a.getSuccessorFinder().applyRenames(path, version); target != path {
+		return target
+	}
+	return ""
+}
+
+// storeRename updates the file that version superseded at path. It keeps the field for a nil extents or an empty movedPath.
+func (a *applier) storeRename(path string, version uint64, extents []Extent, movedPath string) {
 	key := a.keys.makeOldFileKey(path, version)
-	if old := decodeOldFile(a.getValue(key)); !slices.Equal(old.movedExtents, extents) {
-		old.movedExtents = extents
+	old := decodeOldFile(a.getValue(key))
+	if extents == nil {
+		extents = old.movedExtents
+	}
+	if movedPath = cmp.Or(movedPath, old.movedPath); movedPath != old.movedPath || !slices.Equal(old.movedExtents, extents) {
+		old.movedExtents, old.movedPath = extents, movedPath
 		a.setValue(key, codec.Encode(old))
 	}
 }
 
 // preserveRename precedes the release of the file that version superseded at path. Pinned earlier files expire after the
-// rename's record is pruned. So if this is the path's last file, and stands for a renamed one, the last that remains gets those extents.
+// rename's record is pruned. So if this is the path's last file, and stands for a renamed one, the last that remains records the rename.
 func (a *applier) preserveRename(path string, version uint64, isPinned bool) {
-	pins := &a.state.Snapshots
-	if !a.hasFormat(4) || pins.Count+pins.DeletedCount+pins.EndedCount == 0 {
+	if !a.hasFormat(4) || !a.hasPins() {
 		return
 	}
 	moved := a.getSuccessorFinder().findMovedFile(path, version)
@@ -137,12 +171,14 @@ func (a *applier) preserveRename(path string, version uint64, isPinned bool) {
 		previousVersion = parseSupersedingVersion(key)
 		a.work += keyWork
 	}
-	switch {
+	switch movedPath := a.findMovedPath(path, version); {
+	case previousVersion == 0 && isPinned:
+		a.storeRename(path, version, nil, movedPath)
 	case previousVersion == 0:
 	case isPinned:
-		a.storeMovedExtents(path, version, moved.Extents)
+		a.storeRename(path, version, moved.Extents, movedPath)
 	default:
-		a.storeMovedExtents(path, previousVersion, moved.Extents)
+		a.storeRename(path, previousVersion, moved.Extents, movedPath)
 	}
 }
 

@@ -28,8 +28,24 @@ func (f *successorFinder) findSuccessor(path string) KeptPath {
 	if file := decodeFile(f.reader.Get(f.keys.makeFileKey(path))); file != nil {
 		return KeptPath{Path: path, Current: file}
 	}
-	moved := f.findMovedFile(path, f.findLastChange(path))
-	return KeptPath{Path: path, Current: moved, IsMoved: moved != nil}
+	version := f.findLastChange(path)
+	moved, replacement := f.findMovedFile(path, version), f.findReplacement(f.loadOldFile(path, version))
+	return KeptPath{Path: path, Current: moved, IsMoved: moved != nil, Replacement: replacement}
+}
+
+// findReplacement returns the current file at old.movedPath, or nil if there is none or it has the moved extents.
+func (f *successorFinder) findReplacement(old *oldFile) *File {
+	if old.movedPath == "" {
+		return nil
+	}
+	movedExtents := old.movedExtents
+	if movedExtents == nil {
+		movedExtents = old.Extents
+	}
+	if file := decodeFile(f.reader.Get(f.keys.makeFileKey(old.movedPath))); file != nil && !slices.Equal(file.Extents, movedExtents) {
+		return file
+	}
+	return nil
 }
 
 // findMovedFile returns the renamed file for which the file that version superseded at path stands, or nil.

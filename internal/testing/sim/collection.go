@@ -79,8 +79,11 @@ func (m *allocationModel) findNeedlessKeptFile() error {
 	if m.getLatest().state.Deleted {
 		return nil
 	}
+	isLost := func(file *history.File) bool {
+		return file != nil && m.hasStripe(file, func(stripe *stripeModel) bool { return stripe.isLost })
+	}
 	for kept := range history.ScanKeptPaths(m.store, m.id, "") {
-		if kept.Current == nil || !m.hasStripe(kept.Current, func(stripe *stripeModel) bool { return stripe.isLost }) {
+		if !isLost(kept.Current) && !isLost(kept.Replacement) {
 			return fmt.Errorf("version %d of %q is still kept", kept.LastVersion, kept.Path)
 		}
 	}
