@@ -43,6 +43,8 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"merged-without-marker":      testMergeThatDeletesAMarkerIsAConflict,
 		"merged-earlier-marker":      testMergeThatBringsAnEarlierMarkerIsAConflict,
 		"merged-deletion":            testMergeRestoresNoDeletedFile, "mirrored": testEditAfterAMirroringIsStored,
+		"merged-into-younger": testMergeIntoAYoungerCopyIsAConflict, "mirrored-into-younger": testEditAfterAMirroringIntoAYoungerCopyIsStored,
+		"late-record": testFreshCopyWithALateRecordIsNoMerge, "merged-earlier-edit": testKnownBugMergeMissesAnEditThatPrecedesTheYoungerCopy,
 		"repeated-preview": testDryRunShowsTheConflictOfARepetition,
 		"pruned-copy":      testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
 		"one-way-copy": testKnownBugEditAfterAOneWayCopyIsAConflict, "merged-without-evidence": testKnownBugMergeWithoutEvidenceIsAnEdit,

@@ -125,6 +125,61 @@ func testMergeThatDeletesAMarkerIsAConflict(f *treeFixture) {
 	f.requireStored("scene", "colleague's")
 }
 
+// createYoungerCopy returns a copy that lacks the fetch of forkCopy, but was created after it. beforeCopy gets the source of that copy.
+func (f *treeFixture) createYoungerCopy(beforeCopy func(*treeFixture)) *treeFixture {
+	outdated := f.forkCopy()
+	if localfs.StatDirectory(outdated.directory).BirthTime == 0 {
+		f.Skip("the filesystem has no birth times")
+	}
+	beforeCopy(outdated)
+	younger := outdated.copyTo(f.TempDir())
+	f.waitForNextFileTime()
+	return younger
+}
+
+func testMergeIntoAYoungerCopyIsAConflict(f *treeFixture) {
+	younger := f.createYoungerCopy(func(*treeFixture) {})
+	younger.writeFiles("edit", "scene")
+	f.mirrorTo(younger, ".ostraka/record.db")
+	younger.putOtherFile()
+	require.Equal(f, 1, younger.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "colleague's")
+}
+
+func testEditAfterAMirroringIntoAYoungerCopyIsStored(f *treeFixture) {
+	younger := f.createYoungerCopy(func(*treeFixture) {})
+	f.mirrorTo(younger, ".ostraka/record.db", "scene")
+	younger.writeFiles("edit", "scene")
+	require.Zero(f, younger.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "edit")
+}
+
+// rsync creates the directories first, and may copy the record long after the files.
+func testFreshCopyWithALateRecordIsNoMerge(f *treeFixture) {
+	f.forkCopy()
+	f.writeFiles("edit", "scene")
+	f.waitForNextFileTime()
+	fresh := &treeFixture{f.T, f.allocation, f.TempDir()}
+	require.NoError(f, os.Mkdir(filepath.Join(fresh.directory, record.DirectoryName), 0o755))
+	for _, name := range []string{"scene", record.DirectoryName} {
+		f.waitForNextFileTime()
+		require.NoError(f, exec.Command("cp", "-a", filepath.Join(f.directory, name), fresh.directory).Run())
+	}
+	require.Zero(f, fresh.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "edit")
+}
+
+// The times are in the same order as in testFreshCopyWithALateRecordIsNoMerge.
+func testKnownBugMergeMissesAnEditThatPrecedesTheYoungerCopy(f *treeFixture) {
+	younger := f.createYoungerCopy(func(outdated *treeFixture) {
+		outdated.writeFiles("edit", "scene")
+		f.waitForNextFileTime()
+	})
+	f.mirrorTo(younger, ".ostraka/record.db")
+	require.Zero(f, younger.transferTree(plan.Policy{IsUpload: true}, nil), "the bug is fixed: remove the known issue")
+	f.requireStored("scene", "edit")
+}
+
 func testMergeThatBringsAnEarlierMarkerIsAConflict(f *treeFixture) {
 	copied := f.forkCopy()
 	copied.writeFiles("edit", "scene")

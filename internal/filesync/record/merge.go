@@ -86,6 +86,9 @@ type merge struct {
 	// arrivedAt, unless 0, is when a database that was written elsewhere may have replaced that of an existing copy.
 	// The merge can have deleted that copy's marker, as rsync --update --delete does.
 	arrivedAt int64
+	// copiedAt is 0 unless the copy was created after the last update of its database. Each fresh copy then has an arrival,
+	// so that concerns only the files that were modified after copiedAt.
+	copiedAt int64
 }
 
 func (s *store) findMerge(transaction *bbolt.Tx) (m merge, err error) {
@@ -95,8 +98,14 @@ func (s *store) findMerge(transaction *bbolt.Tx) (m merge, err error) {
 	}
 	createdAt := localfs.StatDirectory(s.directory + "/" + DirectoryName).BirthTime
 	if database, _ := localfs.StatFile(getStorePath(s.directory, databaseName)); database != nil && createdAt != 0 {
-		if writtenAt := database.ModTime.GetTime().UnixNano(); createdAt < writtenAt && writtenAt < database.ChangeTime {
+		switch writtenAt := database.ModTime.GetTime().UnixNano(); {
+		case createdAt < writtenAt && writtenAt < database.ChangeTime:
 			m.arrivedAt = database.ChangeTime
+		case writtenAt < createdAt && len(markers) > 0:
+			// A chmod advances the database's change time, and rsync --inplace keeps its birth time. Only copying creates a marker here.
+			if markedAt := localfs.StatDirectory(s.getMarkerPath(markers[len(markers)-1])).BirthTime; createdAt < markedAt {
+				m.arrivedAt, m.copiedAt = markedAt, createdAt
+			}
 		}
 	}
 	return m, err
@@ -113,7 +122,8 @@ func (s *store) markEntry(m merge, key string, entry *value) bool {
 	if exists && entry.resemblesBase(local) {
 		return false // A later edit derives from this Base, also if no command sees the file before.
 	}
-	hasOutlastedArrival := exists && entry.isCopiedTo(s) && local.ChangeTime < m.arrivedAt
+	hasOutlastedArrival := exists && entry.isCopiedTo(s) && local.ChangeTime < m.arrivedAt &&
+		(m.copiedAt == 0 || local.ModTime.GetTime().After(time.Unix(0, m.copiedAt)))
 	// A merge can also delete a file that the other copy never had.
 	if !fileType.IsDir() && (hasOutlastedArrival || (m.hasEarlierMarker && (exists || entry.Base != nil))) {
 		entry.Doubt = plan.Merged
