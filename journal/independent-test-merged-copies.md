@@ -37,7 +37,7 @@ Seen, without a script:
 
 By reading:
 
-- A repeated `put -r` creates a deleted directory again, because directories get no intent. [Confirmed, and open](bugs/open-repeated-put-restores-directory.md).
+- A repeated `put -r` creates a deleted directory again, because directories get no intent. [Confirmed, and fixed](bugs/repeated-put-restored-directory.md).
 - A repeated `--atomic` checks its other new files against the interrupted command's base version, so a name that was deleted since, and deliberately created again, is a false conflict.
 
 Not tried: NFS, SMB and FAT; different clocks on two copies; Unison and Syncthing; network partitions; old clients with faults during the restarts of an upgrade.

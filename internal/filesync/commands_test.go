@@ -48,8 +48,8 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"repeated-preview": testDryRunShowsTheConflictOfARepetition,
 		"pruned-copy":      testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
 		"one-way-copy": testKnownBugEditAfterAOneWayCopyIsAConflict, "merged-without-evidence": testKnownBugMergeWithoutEvidenceIsAnEdit,
-		"repeated-directory": testKnownBugRepeatedUploadRestoresADeletedDirectory,
-		"interrupted":        testInterruptionEndsTheUploadOfOneFile,
+		"repeated-directory": testRepeatedUploadRestoresNoDeletedDirectory, "pending-directory": testRepeatedUploadStoresPendingDirectories,
+		"interrupted": testInterruptionEndsTheUploadOfOneFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(&treeFixture{t, clienttest.NewFixture(t, cluster.ForSubtest(t), name).Allocation, t.TempDir()})

@@ -104,10 +104,46 @@ func testDryRunShowsTheConflictOfARepetition(f *treeFixture) {
 	require.Equal(f, 1, summary.ConflictCount)
 }
 
-func testKnownBugRepeatedUploadRestoresADeletedDirectory(f *treeFixture) {
+func testRepeatedUploadRestoresNoDeletedDirectory(f *treeFixture) {
 	f.interruptUpload()
 	f.deleteStored("shots/")
-	f.transferTree(plan.Policy{IsUpload: true}, nil)
-	_, err := f.allocation.Stat(f.Context(), "tree/shots/")
-	require.NoError(f, err, "the bug is fixed: remove the known issue")
+	options := f.makeOptions(plan.Policy{IsUpload: true}, nil)
+	options.IsDryRun = true
+	summary, err := runTransfer(f.Context(), f.allocation, f.directory, "tree", options)
+	require.NoError(f, err)
+	require.Zero(f, summary.DirectoryCount)
+	for range 2 {
+		require.Equal(f, 1, f.transferTree(plan.Policy{IsUpload: true}, nil))
+		f.requireNotStored("shots/")
+	}
+	require.NoError(f, os.Remove(filepath.Join(f.directory, "consumed")))
+	f.writeFiles("retake", "shots/retake")
+	require.NoError(f, f.publishTree())
+	f.requireStored("shots/retake", "retake")
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true, Force: true}, nil))
+	f.requireStored("shots/", "")
+}
+
+// The command is killed before its first write. Other jobs then store a file in one of its directories, and the marker of another.
+func testRepeatedUploadStoresPendingDirectories(f *treeFixture) {
+	f.storeFiles("other", "notes")
+	names := []string{"empty/", "shared/", "used/"}
+	for _, name := range names {
+		require.NoError(f, os.Mkdir(filepath.Join(f.directory, name), 0o700))
+	}
+	recordPath := filepath.Join(f.directory, record.DirectoryName, "record.db")
+	var intents []byte
+	ctx, cancel := context.WithCancel(f.Context())
+	_, err := runTransfer(ctx, f.allocation, f.directory, "tree", f.makeOptions(plan.Policy{IsUpload: true}, func() {
+		intents, _ = os.ReadFile(recordPath)
+		cancel()
+	}))
+	require.ErrorIs(f, err, context.Canceled)
+	f.requireNotStored("empty/")
+	require.NoError(f, os.WriteFile(recordPath, intents, 0))
+	f.storeFiles("", "shared/", "used/frame")
+	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, nil))
+	for _, name := range names {
+		f.requireStored(name, "")
+	}
 }

@@ -423,7 +423,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [Requests fail on a link of 1 or 2 Mbit/s](open-requests-fail-on-very-slow-link.md)
 - Open: [Before cluster version 4, a rename stops the prunes of a spread allocation](open-rename-stops-prunes-in-format-3.md)
 - [A write kept a stale known version after a probe](probe-counted-as-refusal-of-version.md)
-- Open: [A repeated `put -r` creates a deleted directory again](open-repeated-put-restores-directory.md)
+- [A repeated `put -r` created a deleted directory again](repeated-put-restored-directory.md)
 - Open: [Exceptions that fixes added to the promises](../promise-review.md#exceptions)
 - Open: [An append starves behind a mount's range saves](open-append-starves-behind-range-saves.md)
 - [The first detection of merged working copies missed four merges](merged-working-copy-gaps.md)

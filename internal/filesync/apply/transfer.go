@@ -31,7 +31,8 @@ func (t *Transfer) runWithIntents(ctx context.Context, files []*plan.File, write
 	var begun []*plan.File
 	getSummary := sync.OnceValues(func() (client.Summary, error) { return t.Allocation.GetSummary(ctx) })
 	for _, file := range files {
-		if file.NeedsWrite() && !file.Type.IsDir() {
+		// A directory has no content to lose, so only its creation in the allocation needs an intent.
+		if file.NeedsWrite() && (!file.Type.IsDir() || (t.Policy.IsUpload && file.Stored == nil)) {
 			if file.BeginTransfer(t.Policy.IsUpload); file.Intent.IsUpload && file.Stored == nil {
 				summary, err := getSummary()
 				if err != nil {

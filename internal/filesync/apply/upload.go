@@ -253,6 +253,10 @@ func (u *Upload) finishWrite(file *plan.File, version uint64, err error) error {
 	case u.batch == nil && (errors.Is(err, client.ErrSizeMismatch) || errors.As(err, new(localReadError))):
 		return skipError{u.GetLocalPath(file.Name), err}
 	case isConflict && file.Type.IsDir():
+		if errors.Is(err, client.ErrConcurrentWrite) && u.isRepeatedCreation(file) {
+			file.Doubt = plan.Interrupted // Later commands leave the directory deleted, as they do one with a Base.
+			u.Record.UpdateEntry(file)
+		}
 		return nil // Jobs may store different files in one directory at the same time.
 	case errors.Is(err, client.ErrConcurrentWrite) && u.isRepeatedCreation(file):
 		file.Doubt = plan.Interrupted

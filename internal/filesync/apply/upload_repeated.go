@@ -124,6 +124,8 @@ func (u *Upload) previewRepetitions(ctx context.Context, files []*plan.File) err
 		if !file.Type.IsDir() || u.IsAtomic {
 			file.Action = plan.Conflict
 			u.Group.ReportConflict(u.GetLocalPath(file.Name), deletedCreationReason)
+		} else {
+			file.Action = plan.Keep
 		}
 	}
 	return err
