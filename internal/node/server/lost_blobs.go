@@ -1,8 +1,9 @@
 package server
 
 import (
+	"bytes"
+	"iter"
 	"slices"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -11,26 +12,9 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// lostBlobScanTimeout ends a scan whose result the status would no longer await.
-const lostBlobScanTimeout = 2 * time.Second
-
-// findFilesOfLostBlobs answers ReportRequest.LostBlobs. The report is empty after a timeout.
-func (s *server) findFilesOfLostBlobs(requests []api.LostBlobs) (report api.NodeReport) {
-	s.gate.run(func() {
-		snapshot, deadline := s.disk.store.NewSnapshot(), time.Now().Add(lostBlobScanTimeout)
-		defer snapshot.Close()
-		for _, lost := range requests {
-			if isComplete := addFilesOfLostBlobs(&report, snapshot, lost, deadline); !isComplete {
-				report = api.NodeReport{}
-				return
-			}
-		}
-	})
-	return report
-}
-
-func addFilesOfLostBlobs(report *api.NodeReport, reader kv.Reader, lost api.LostBlobs, deadline time.Time) (isComplete bool) {
-	slices.Sort(lost.Paths)
+// findFilesOfLostBlobs searches references, which reader has. lost.Paths must be sorted.
+func findFilesOfLostBlobs(reader kv.Reader, lost api.LostBlobs, references iter.Seq[history.Reference]) (result ownerResult) {
+	report := &result.report
 	stripes, isCovered, isUsed := map[string][]api.LostStripes{}, map[string]bool{}, map[cluster.AllocationID]bool{}
 	for _, lostRange := range lost.Stripes {
 		stripes[lostRange.Path] = append(stripes[lostRange.Path], lostRange)
@@ -52,10 +36,7 @@ func addFilesOfLostBlobs(report *api.NodeReport, reader kv.Reader, lost api.Lost
 		return hasOverlap
 	}
 	counts, snapshots := rebuild.LossCounts{}, history.LoadSnapshots(reader, lost.Owner)
-	for reference := range history.ScanReferences(reader, lost.Owner, nil) {
-		if time.Now().After(deadline) {
-			return false
-		}
+	for reference := range references {
 		hasLostExtent := false
 		for _, extent := range reference.RemoteExtents {
 			hasLostExtent = isLost(extent) || hasLostExtent
@@ -65,6 +46,7 @@ func addFilesOfLostBlobs(report *api.NodeReport, reader kv.Reader, lost api.Lost
 		}
 		if file := rebuild.DescribeLostFile(lost.Owner, &reference, snapshots); counts.CountFile(file) {
 			report.UnrebuildableFiles = append(report.UnrebuildableFiles, convertLostFile(file))
+			result.namedKeys = append(result.namedKeys, bytes.Clone(reference.Key))
 		}
 	}
 	if counts != (rebuild.LossCounts{}) {
@@ -81,7 +63,7 @@ func addFilesOfLostBlobs(report *api.NodeReport, reader kv.Reader, lost api.Lost
 			report.UnusedLocations = append(report.UnusedLocations, location)
 		}
 	}
-	return true
+	return result
 }
 
 func convertStripeLoss(lost rebuild.StripeLoss) api.LostStripes {

@@ -42,7 +42,7 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 		return api.NodeReport{Usage: s.listUsage(request.UsageGroups)}
 	}
 	if len(request.LostBlobs) > 0 {
-		return s.findFilesOfLostBlobs(request.LostBlobs)
+		return s.lostBlobSearcher.findFiles(&s.gate, s.disk.store.NewSnapshot, request.LostBlobs)
 	}
 	if len(request.DismissedStripes) > 0 {
 		s.dismissStripes(request.DismissedStripes)

@@ -49,7 +49,8 @@ type server struct {
 	// filesystemID is the result of readFilesystemID for the bulk directory, or else the data directory.
 	filesystemID string
 	// baselines maps the round of a recent report to its *repair.Baseline.
-	baselines sync.Map
+	baselines        sync.Map
+	lostBlobSearcher lostBlobSearcher
 
 	requestCounts requestCounts
 	writeLatency  latency.Histogram
