@@ -103,7 +103,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | Sound, after a real attempt that narrowed it |
 | An unlock publishes an unrelated file | [A lock file and its data make the same calls](bugs/open-mount-unlock-publishes-unrelated-file.md) | Sound, after a partial fix |
 | Cached pages outlast a lock on a replaced file | [Only failing the lock would prevent it](bugs/mount-broken-lock-reads-later-version.md) | Sound since two attempts. `ESTALE` for the other process's reads killed it with `SIGBUS`, and dropping its pages left a race |
-| `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | **Fix left,** which breaks a released promise: refuse a bare version on a reused name. A history that starts above its predecessor's would keep that promise, but needs a format. Neither was built |
+| `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | Sound for every refusal: the entry shows that each breaks a released promise, even if it is limited to ambiguous versions. A history that starts above its predecessor's needs a format of its own, and was not built |
 | A repeated `put -r` restores a directory | [None was tried](bugs/repeated-put-restored-directory.md) | Fixed since: the creation of a directory has an intent |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
 | A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. Sound for the directory since an attempt: a marker that was stored at the collision helped in one order of lookups out of three |

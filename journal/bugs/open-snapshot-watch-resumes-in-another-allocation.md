@@ -16,3 +16,9 @@ A consumer stored version 3. The allocation was deleted, created again, and got 
 | Refuse each version that a predecessor of the name has had | The consumer lists the files again, gets such a version, and is refused again. Programs of the format 3 release would stop working on a reused name. |
 | Refuse each bare version on a reused name, which the catalog's `PredecessorSerial` shows | The released manual promises that a line's version resumes exactly, or fails only after a prune. The refusal would break that at every resumption on such a name, where the bug breaks it once. |
 | Start the new history above its predecessor's last version | Nobody knows that of a lost allocation, and a client of the format 3 release may coordinate the first batch, at version 1. Catch-up, lineage and pruning also take version 0 for the empty history. It would be a format of its own. |
+
+**No refusal can keep the released promise,** which is that the version of a line resumes exactly, or fails only after a prune. This is an argument; nothing was built.
+Let both allocations have reached version V. One consumer has read line V of the deleted allocation, and another line V of the new one. Both send the name and V to the same cluster, from any machine, so they get the same answer.
+The second must get exactly the changes after V, which is the first one's wrong answer. A refusal, or a replay from version 1, breaks the promise for the second.
+Limiting the refusal to what is ambiguous does not help: a version above the predecessor's last is answered correctly already, and each other one that the new allocation has reached is such a V.
+Only disjoint versions, the third option, remove the ambiguity, and they cannot do so for the names that were reused under a released format.
