@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -39,7 +40,15 @@ func (s *store) listMarkers() (markers []uint64, err error) {
 
 func (s *store) removeMarkers(markers []uint64) error {
 	for _, updatedAt := range markers {
-		if err := os.Remove(s.getMarkerPath(updatedAt)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		// Tools put placeholders such as .gitkeep into empty directories. The removal of path reports any that remain.
+		path := s.getMarkerPath(updatedAt)
+		if info, err := os.Lstat(path); err == nil && info.IsDir() {
+			children, _ := os.ReadDir(path)
+			for _, child := range children {
+				_ = syscall.Unlink(path + "/" + child.Name())
+			}
+		}
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -70,12 +79,19 @@ func (s *store) replaceMarkers(path string) error {
 	if err != nil {
 		return err
 	}
-	if len(markers) == 0 {
-		err = createMirror(path, getStorePath(s.directory, ""))
-	} else if err = s.removeMarkers(markers[1:]); err == nil {
-		err = os.Rename(s.getMarkerPath(markers[0]), path)
+	if len(markers) > 0 {
+		if err := s.removeMarkers(markers[1:]); err != nil {
+			return err
+		}
+		// overlayfs renames no directory of a lower layer, but does remove it.
+		if err := os.Rename(s.getMarkerPath(markers[0]), path); err == nil || errors.Is(err, fs.ErrPermission) {
+			return err
+		}
 	}
-	return err
+	if err := createMirror(path, getStorePath(s.directory, "")); err != nil {
+		return err
+	}
+	return s.removeMarkers(markers[:min(len(markers), 1)])
 }
 
 // merge is the evidence that a store has files of another copy. The zero value means none.

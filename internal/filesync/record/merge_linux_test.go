@@ -15,3 +15,9 @@ func TestMarkerIsSyncedBeforeItsCommit(t *testing.T) {
 	syscalltest.DisableSystemCall(t, unix.SYS_FSYNC)
 	require.ErrorIs(t, s.saveUpdates(nil), unix.EOPNOTSUPP)
 }
+
+func TestUpdateReplacesAMarkerThatCannotBeRenamed(t *testing.T) {
+	s := createMarkedStore(t)
+	syscalltest.DisableSystemCall(t, unix.SYS_RENAMEAT)
+	requireRenewedMarker(t, s)
+}

@@ -35,3 +35,26 @@ func TestMarkerIsADirectoryThatNoUpdateRequires(t *testing.T) {
 		return nil
 	}))
 }
+
+// requireRenewedMarker updates the store, which must then have only the marker of that update.
+func requireRenewedMarker(t *testing.T, s *store) {
+	earlier, err := s.listMarkers()
+	require.NoError(t, err)
+	require.NoError(t, s.saveUpdates(nil))
+	markers, err := s.listMarkers()
+	require.NoError(t, err)
+	require.NoError(t, s.readBucket(func(bucket *bbolt.Bucket) error {
+		require.Equal(t, []uint64{bucket.Sequence()}, markers)
+		return nil
+	}))
+	require.NotContains(t, earlier, markers[0])
+}
+
+func TestUpdateReplacesMarkersWithPlaceholderFiles(t *testing.T) {
+	s := createMarkedStore(t)
+	for _, updatedAt := range []uint64{1, 2} {
+		require.NoError(t, os.Mkdir(s.getMarkerPath(updatedAt), 0o700))
+		require.NoError(t, os.WriteFile(s.getMarkerPath(updatedAt)+"/.gitkeep", nil, 0o600))
+	}
+	requireRenewedMarker(t, s)
+}
