@@ -139,7 +139,7 @@ func (u *Upload) putFile(ctx context.Context, file *plan.File) error {
 	write := u.uploadFile
 	// The copy of a small file takes longer than its upload: journal/working-copy-record.md.
 	if file.Source != nil && (file.Source != file || file.Local.Size > erasure.InlineLimit) {
-		write = u.copySource
+		write = u.copyOrUploadFile
 	}
 	ctx, target := u.prepareWrite(ctx, file)
 	version, err := write(ctx, target, file)
@@ -186,6 +186,21 @@ func (u *Upload) uploadFile(ctx context.Context, target *client.Allocation, file
 		file.Local.Digest, file.Stored = body.getDigest(), stored
 	}
 	return result.Version, err
+}
+
+// copyOrUploadFile sends the content if the nodes refuse the copy, and the source's metadata is readable. Its content may be lost then.
+func (u *Upload) copyOrUploadFile(ctx context.Context, target *client.Allocation, file *plan.File) (version uint64, err error) {
+	version, err = u.copySource(ctx, target, file)
+	if !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) {
+		return version, err
+	}
+	if _, statErr := u.Allocation.Stat(ctx, file.Source.Stored.Path); statErr != nil {
+		return 0, err
+	}
+	if file.Source != file {
+		file.Source = nil // writeFiles deletes it by itself.
+	}
+	return u.uploadFile(ctx, target, file)
 }
 
 // copySource is uploadFile for content that is stored already. A rename is one version, so it needs no quota.

@@ -1,0 +1,63 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+// lostTree is a working copy of the allocation "film". Each stored file has 5 fragments, and the content of makeContent for its name.
+type lostTree struct {
+	*testing.T
+	cluster   *clustertest.Cluster
+	directory string
+}
+
+func TestCommandsOnLostFiles(t *testing.T) {
+	t.Parallel()
+	c, directory, nodes := clustertest.Start(t, clustertest.Options{Controllers: 1}), t.TempDir(), listNodeNames(10)
+	for _, name := range []string{"touched", "moved", "unchanged"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), makeContent(name, stagedSize), 0o600))
+	}
+	c.MustRun("allocation", "create", "film")
+	c.WaitHealthy()
+	c.Kill(nodes[:3]...)
+	c.MustRun("put", "-r", directory, "film")
+	c.MustRun("snapshot", "create", "film", "delivery")
+	c.Wipe(nodes[3:5]...)
+	c.Start(nodes[:5]...)
+	waitUntilTrue(t, "the status names the lost files", func() bool { return getClusterStatus(c).LostFiles == 3 })
+	waitUntilTrue(t, "a write succeeds", func() bool { return c.RunWithInput("probe", "put", "-", "film/probe").ExitCode == 0 })
+	c.MustRun("rm", "film/probe")
+	runSubtest := func(name string, test func(lostTree)) {
+		t.Run(name, func(t *testing.T) { test(lostTree{t, c.ForSubtest(t), directory}) })
+	}
+	runSubtest("upload", testUploadSendsTheContentOfALostSource)
+	runSubtest("forced", testKnownBugForcedUploadSkipsALostFile)
+	runSubtest("preview", testKnownBugDryRunOfARestoreIgnoresLostContent)
+}
+
+func testUploadSendsTheContentOfALostSource(l lostTree) {
+	require.NoError(l, os.Chtimes(filepath.Join(l.directory, "touched"), time.Time{}, time.Now().Add(time.Hour)))
+	require.NoError(l, os.Rename(filepath.Join(l.directory, "moved"), filepath.Join(l.directory, "target")))
+	l.cluster.MustRun("put", "-r", "--delete", l.directory, "film")
+	requireFiles(l.T, l.cluster, "film", map[string][]byte{
+		"touched": makeContent("touched", stagedSize), "target": makeContent("moved", stagedSize),
+	})
+	requireExitCode(l.T, exitNotFound, l.cluster.Run("stat", "film/moved"))
+}
+
+func testKnownBugForcedUploadSkipsALostFile(l lostTree) {
+	l.cluster.MustRun("put", "-r", "--force", "--checksum", l.directory, "film")
+	requireExitCode(l.T, exitUnavailable, l.cluster.Run("get", "film/unchanged", "-"))
+}
+
+func testKnownBugDryRunOfARestoreIgnoresLostContent(l lostTree) {
+	l.cluster.MustRun("restore", "film/touched", "--to-snapshot", "delivery", "--dry-run")
+	requireExitCode(l.T, exitUnavailable, l.cluster.Run("restore", "film/touched", "--to-snapshot", "delivery"))
+}
