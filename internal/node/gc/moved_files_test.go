@@ -262,3 +262,13 @@ func TestDeletionOfAFileThatOneBatchWroteAndRenamedReleasesItsEarlierVersion(t *
 	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
 	f.requireFragmentCount(2*time.Minute, 0)
 }
+
+// The collector judges a path by its current file, whatever was renamed from it before.
+func TestKnownBugNewFileAtTheFormerPathOfALostFileReleasesItsEarlierVersion(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.renameLostFile(0)
+	f.requireFragmentCount(5*time.Minute, 2)
+	f.client.Put("shots/scene", "unrelated")
+	// With a fix, the earlier version stays, and the count is 3.
+	f.requireFragmentCount(5*time.Minute, 2)
+}
