@@ -225,7 +225,13 @@ func (f *fileSystem) acquireRange(ctx context.Context, n *node, in *fuse.LkIn, m
 		if err := f.expireAttributes(ctx, h, l); err != nil {
 			return err
 		}
-		return f.refreshLockedFile(ctx, h, l)
+		if err := f.refreshLockedFile(ctx, h, l); err != nil {
+			return err
+		}
+		// A save may have turned the node into a conflict copy since publishName. The refresh has waited for one in progress.
+		var failure error
+		f.runLocked(func() { failure = omitLostAppends(h.node.failure) })
+		return failure
 	})
 }
 

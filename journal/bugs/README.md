@@ -436,3 +436,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A lock on a new file that was never stored excluded nobody](lock-on-dropped-creation.md)
 - [A marker that could not be renamed hid a merge, or made each edit a conflict](marker-was-not-replaced.md)
 - Partly open: [`put -r` and `restore --dry-run` took a lost file for an intact one](commands-on-lost-files.md)
+- [A lock that waited during a conflict read the conflict copy](waiting-lock-reads-conflict-copy.md)

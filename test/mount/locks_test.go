@@ -38,6 +38,7 @@ func TestLocks(t *testing.T) {
 		"ConcurrentReleasesSaveMapping": testConcurrentReleasesSaveMapping, "UnlocksKeepTruncatedSize": testUnlocksKeepTruncatedSize,
 		"LateCreationKeepsLockedVersion": testLateCreationKeepsLockedVersion, "LateCreationKeepsContent": testLateCreationKeepsContent,
 		"UncertainCreationIsNoConflict": testUncertainCreationIsNoConflict, "DroppedCreationGetsNoLock": testDroppedCreationGetsNoLock,
+		"WaiterReadsNoConflictCopy": testWaiterReadsNoConflictCopy,
 	})
 }
 
