@@ -41,5 +41,5 @@ The change does not affect the order at one gateway, so the third row shows that
 ## Cost and limits
 
 - Each repetition sends one small request to each gateway. It waits for up to 1 s for one that hangs, until the controllers mark that as down.
-- A gateway that is dead, cut off from the others, restarted or of an earlier release knows nothing. A repetition then [spares the recent saves of other access keys](bugs/repetition-of-lost-attempt.md), and any other request counts as it did before. The marks of a long or interrupted attempt still cover the loss of its gateway.
+- A gateway that is dead, cut off from the others, restarted or of an earlier release knows nothing. A repetition then [spares the recent saves of other access keys](bugs/repetition-of-lost-attempt.md), or after a crash all recent changes, and any other request counts as it did before. The marks of a long or interrupted attempt still cover the loss of its gateway.
 - A gateway retains at least the last 131,072 failed calls, as many applied ones, and the answers to 65,536 writes of the SDK for C++.

@@ -90,7 +90,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | Case | Argument | Verdict |
 |---|---|---|
 | A proxy's copy of a C++ SDK write, after a save from the same machine | [Two forked jobs send the same bytes](bugs/prompt-copy-of-cpp-attempt.md) | **Fix left.** The entry names one that closes the case, and rejects it unbuilt: delay the answer until the second of its signature ends |
-| A gateway is lost after a first attempt | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fix left.** A 500 is true for both, also after a save with the same access key or a deletion. To spare rolling restarts, a gateway that stops in order would first hand its attempts to its peers. Sound beyond 2 minutes, as a delayed write |
+| A gateway is lost after a first attempt | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fixed since** for a crash, with a 500, and for a rolling restart, with a handover. **Fix left** for a stop of all gateways: the last could store its attempts on its disk. Sound beyond 2 minutes, as a delayed write |
 | A renamed, lost file and a deleted snapshot | [The prune records one rename, and format 3 none](bugs/rename-released-readable-version.md) | Fixed for one rename, also if its target is replaced. **Fix left** for a second rename before the replacement, with a reverse index, and for a batch of format 3, whose record the prune could decode. Sound for a rename that expired in format 3, and for a member with the earlier release |
 | A merge into a younger working copy | [A fresh copy has the same order of times](bugs/open-merge-into-younger-copy.md) | Fixed for an edit in that copy, by the birth time of the marker. For an earlier edit, the attempt caused false conflicts in fresh copies |
 | `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |

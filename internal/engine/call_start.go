@@ -161,6 +161,22 @@ func (c Call) BeginUndatedWrite(ctx context.Context, path string, from time.Time
 	return begun, nil
 }
 
+// BeginWriteAfterCrash is BeginUndatedWrite for each change of path since from, also a deletion, and by any author.
+func (c Call) BeginWriteAfterCrash(ctx context.Context, path string, from time.Time) (*Handle, error) {
+	begun, err := c.BeginWrite(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	version, err := c.estimateVersionAt(ctx, begun.base.allocation, path, from)
+	if err != nil {
+		return nil, TranslateError(err)
+	}
+	if version < begun.base.found.Version {
+		begun.base.found = coordinator.Base{Version: version, IsUncertain: true}
+	}
+	return begun, nil
+}
+
 // findRecentSaveByOthers returns the version of the file at path, or 0 if that is absent, precedes from, or has the handle's author.
 func (c Call) findRecentSaveByOthers(ctx context.Context, id cluster.AllocationID, path string, from time.Time) (uint64, error) {
 	read, err := c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path, HasRange: true}})

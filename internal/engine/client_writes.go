@@ -37,6 +37,8 @@ type ClientWrite struct {
 	IsCommitting bool
 	// IsFirstAttempt means that StartTime is that of the call's first attempt.
 	IsFirstAttempt bool
+	// IsStopping and HasSeenCrash describe the gateway, as in wire.FetchClientWriteReply.
+	IsStopping, HasSeenCrash bool
 }
 
 // RemoteClientWrite is the ClientWrite of another gateway. Its StartTime is late by the travel time of the reply.
@@ -46,22 +48,44 @@ type RemoteClientWrite struct {
 	EstimatedStartTime time.Time
 	// Uptime is how far that gateway's memory reaches back.
 	Uptime time.Duration
+	// Gateway is zero without a reply.
+	Gateway cluster.GatewayID
 }
 
-// ClientWriteFinder answers another gateway. It must not block.
-type ClientWriteFinder func(id cluster.UniqueID) ClientWrite
+// FailedAttempt is an element of HandOverAttempts.
+type FailedAttempt = wire.FailedAttempt
+
+// ClientWriteMemory serves the other gateways. Its functions must not block.
+type ClientWriteMemory struct {
+	FindWrite      func(sender cluster.GatewayID, id cluster.UniqueID) ClientWrite
+	AcceptHandover func(sender cluster.GatewayID, attempts []FailedAttempt)
+}
+
+// ListOtherGateways omits this gateway and the removed ones.
+func (e *Engine) ListOtherGateways() []cluster.Gateway {
+	return slices.DeleteFunc(slices.Clone(e.control.ListCachedGateways()), func(gateway cluster.Gateway) bool {
+		return gateway.IsRemoved || gateway.ID == cluster.GatewayID(e.credentials.Self.ID)
+	})
+}
+
+// HandOverAttempts makes one try to send attempts to gateway.
+func (e *Engine) HandOverAttempts(ctx context.Context, gateway cluster.GatewayID, attempts []FailedAttempt) error {
+	_, err := wait.ForCallback(ctx, func(done func(struct{}, error)) {
+		request := &wire.HandOverAttempts{Attempts: attempts}
+		e.gateways.Call(gateway, wire.ClassProbe, request, new(wire.StatusReply), func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
 
 // FetchClientWrites returns the answers of the other gateways. One that is up and does not reply in time has the zero answer.
 func (c Call) FetchClientWrites(ctx context.Context, id cluster.UniqueID) []RemoteClientWrite {
 	e := c.engine
 	defer c.recordWait(e.env.Clock.GetElapsed())
-	gateways := slices.DeleteFunc(slices.Clone(e.control.ListCachedGateways()), func(gateway cluster.Gateway) bool {
-		return gateway.IsRemoved || gateway.ID == cluster.GatewayID(e.credentials.Self.ID)
-	})
+	gateways := e.ListOtherGateways()
 	answers := make([]*RemoteClientWrite, len(gateways))
 	var calls sync.WaitGroup
 	for index := range gateways {
-		calls.Go(func() { answers[index] = e.fetchClientWrite(ctx, &gateways[index], id) })
+		calls.Go(func() { answers[index] = e.FetchClientWrite(ctx, &gateways[index], id) })
 	}
 	calls.Wait()
 	var writes []RemoteClientWrite
@@ -73,8 +97,8 @@ func (c Call) FetchClientWrites(ctx context.Context, id cluster.UniqueID) []Remo
 	return writes
 }
 
-// fetchClientWrite returns nil without a reply.
-func (e *Engine) fetchClientWrite(ctx context.Context, gateway *cluster.Gateway, id cluster.UniqueID) *RemoteClientWrite {
+// FetchClientWrite asks one gateway. It returns nil without a reply.
+func (e *Engine) FetchClientWrite(ctx context.Context, gateway *cluster.Gateway, id cluster.UniqueID) *RemoteClientWrite {
 	if e.gateways.GetHealth(gateway.ID) == wire.HealthSilent {
 		return nil
 	}
@@ -95,6 +119,9 @@ func (e *Engine) fetchClientWrite(ctx context.Context, gateway *cluster.Gateway,
 			}
 		})
 	})
+	if write != nil {
+		write.Gateway = gateway.ID
+	}
 	return write
 }
 
@@ -102,6 +129,7 @@ func convertClientWrite(reply *wire.FetchClientWriteReply, sentAt, receivedAt ti
 	var write RemoteClientWrite
 	write.Allocation, write.Version, write.IsCommitting = reply.Allocation, reply.Version, reply.IsCommitting
 	write.IsFirstAttempt, write.Uptime = reply.IsFirstAttempt, reply.Uptime
+	write.IsStopping, write.HasSeenCrash = reply.IsStopping, reply.HasSeenCrash
 	if reply.StartTime != 0 {
 		write.StartTime = receivedAt.Add(-reply.Age)
 		travelTime := write.StartTime.Sub(time.Unix(0, reply.StartTime))
@@ -110,9 +138,19 @@ func convertClientWrite(reply *wire.FetchClientWriteReply, sentAt, receivedAt ti
 	return write
 }
 
-func (e *Engine) serveClientWrite(peer security.Peer, findWrite ClientWriteFinder, payload []byte, responder rpc.Responder) {
+func (e *Engine) serveClientWrite(peer security.Peer, memory ClientWriteMemory, kind wire.Kind, payload []byte, responder rpc.Responder) {
 	if peer.Role != security.RoleGateway || e.control.IsRemoved(peer) {
 		responder.Fail(fmt.Errorf("%w: %s is not a gateway of the cluster", wire.ErrPermission, peer))
+		return
+	}
+	if kind == wire.KindHandOverAttempts {
+		var handover wire.HandOverAttempts
+		if err := codec.Decode(payload, &handover); err != nil {
+			responder.Fail(err)
+			return
+		}
+		memory.AcceptHandover(cluster.GatewayID(peer.ID), handover.Attempts)
+		responder.Reply(new(wire.StatusReply))
 		return
 	}
 	var request wire.FetchClientWrite
@@ -120,10 +158,10 @@ func (e *Engine) serveClientWrite(peer security.Peer, findWrite ClientWriteFinde
 		responder.Fail(err)
 		return
 	}
-	write := findWrite(request.ID)
+	write := memory.FindWrite(cluster.GatewayID(peer.ID), request.ID)
 	reply := &wire.FetchClientWriteReply{
 		Allocation: write.Allocation, Version: write.Version, IsCommitting: write.IsCommitting,
-		IsFirstAttempt: write.IsFirstAttempt, Uptime: e.env.Clock.GetElapsed(),
+		IsFirstAttempt: write.IsFirstAttempt, Uptime: e.env.Clock.GetElapsed(), IsStopping: write.IsStopping, HasSeenCrash: write.HasSeenCrash,
 	}
 	if !write.StartTime.IsZero() {
 		reply.StartTime, reply.Age = write.StartTime.UnixNano(), time.Since(write.StartTime)

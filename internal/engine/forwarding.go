@@ -12,10 +12,10 @@ import (
 )
 
 // ServeForwardedWrites coordinates the writes that arrive on a plain TCP listener until ctx ends,
-// and then lets those in progress finish. It also answers FetchClientWrites of the other gateways, with findWrite.
-func (e *Engine) ServeForwardedWrites(ctx context.Context, listener net.Listener, findWrite ClientWriteFinder) error {
+// and then lets those in progress finish. It also serves FetchClientWrites and HandOverAttempts of the other gateways, with memory.
+func (e *Engine) ServeForwardedWrites(ctx context.Context, listener net.Listener, memory ClientWriteMemory) error {
 	acceptPeer := func(ctx context.Context, state tls.ConnectionState, _ wire.TrafficClass) (rpc.Handler, error) {
-		return e.acceptForwarder(ctx, state, findWrite)
+		return e.acceptForwarder(ctx, state, memory)
 	}
 	server := rpc.NewServer(rpc.ServerConfig{TLS: e.credentials.NewServerConfig(), Accept: acceptPeer, Logger: e.logger})
 	defer server.Close()
@@ -27,7 +27,7 @@ func (e *Engine) ServeForwardedWrites(ctx context.Context, listener net.Listener
 	return nil
 }
 
-func (e *Engine) acceptForwarder(ctx context.Context, state tls.ConnectionState, findWrite ClientWriteFinder) (rpc.Handler, error) {
+func (e *Engine) acceptForwarder(ctx context.Context, state tls.ConnectionState, memory ClientWriteMemory) (rpc.Handler, error) {
 	peer, err := e.credentials.IdentifyPeer(state)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
@@ -37,8 +37,8 @@ func (e *Engine) acceptForwarder(ctx context.Context, state tls.ConnectionState,
 		return nil, err
 	}
 	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
-		if kind == wire.KindFetchClientWrite {
-			e.serveClientWrite(peer, findWrite, payload, responder)
+		if kind == wire.KindFetchClientWrite || kind == wire.KindHandOverAttempts {
+			e.serveClientWrite(peer, memory, kind, payload, responder)
 		} else {
 			handleForwarded(kind, payload, responder)
 		}

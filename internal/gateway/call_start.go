@@ -88,11 +88,15 @@ func (c *openCalls) endAttempt(r *request, hasFailed bool) {
 // backdateRepetition makes r begin with the earliest attempt that any gateway remembers.
 func (h *handler) backdateRepetition(r *request) error {
 	call := r.getHandle().BeginCall()
+	servingIDs := h.crashes.listServingIDs()
 	answers := call.FetchClientWrites(r.ctx, r.getCallID())
+	// A gateway that no longer answers may have handed the attempt over since beginAttempt.
+	r.callStart = mergeCallStarts(h.openCalls.findStart(r.getCallID()), r.callStart)
 	for _, attempt := range answers {
 		r.callStart = mergeCallStarts(callStart{attempt.StartTime, attempt.IsFirstAttempt}, r.callStart)
 	}
 	r.isFirstAttemptLost = !r.callStart.isFirstAttempt && h.gatewayLosses.mayHaveLostAttempt(r.callStart.time, answers)
+	r.isAfterCrash = !r.callStart.isFirstAttempt && h.crashes.hasCrashEvidence(servingIDs, answers)
 	if !r.callStart.time.Before(r.startTime) {
 		return nil
 	}

@@ -30,6 +30,7 @@ type handler struct {
 	openCalls     openCalls
 	answers       answeredCalls
 	gatewayLosses gatewayLosses
+	crashes       crashDetector
 	// domains and readOnlyClients are those of Config.
 	domains, readOnlyClients []string
 	// ownHosts are the configured host names that include no bucket.
@@ -155,7 +156,7 @@ func (h *handler) openBucket(r *request, bucket string, access api.Access) (*cli
 	return (*client.Allocation)(handle), err
 }
 
-// findClientWrite is the engine.ClientWriteFinder for the start of a call, its answer, or a sequence of PUTs.
+// findClientWrite returns the start of a call, its answer, or a sequence of PUTs.
 func (h *handler) findClientWrite(id cluster.UniqueID) engine.ClientWrite {
 	start := h.openCalls.findStart(id)
 	if startTime := cmp.Or(start.time, h.answers.findLocalAnswer(id)); !startTime.IsZero() {

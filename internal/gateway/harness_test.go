@@ -27,6 +27,8 @@ func TestS3(t *testing.T) {
 		name string
 		run  func(*fixture)
 	}{
+		// These two repeat an unknown first attempt, which needs a cluster without a recent crash of a gateway.
+		{"overtaken-attempt", testOvertakenAttemptOfCppIsNotApplied}, {"copied-repetition", testProxysCopyOfARepetitionHasNoConflict},
 		{"buckets", testBuckets}, {"sizes", testSizes}, {"keys", testKeys}, {"metadata", testMetadata},
 		{"ranges", testRanges}, {"read-conditions", testReadConditions}, {"write-conditions", testWriteConditions},
 		{"checksums", testChecksums}, {"listing", testListing}, {"refusals", testRefusals},
@@ -61,12 +63,13 @@ func TestS3(t *testing.T) {
 		{"interrupted-attempt", testRepetitionBeginsWithAnInterruptedAttempt}, {"refused-attempt", testRepetitionBeginsWithARefusedAttempt},
 		{"gradual-arrival", testGradualArrivalInAPauseReplacesNoSave}, {"hidden-attributes", testMetadataCopyKeepsHiddenAttributes},
 		{"reused-invocation", testReusedInvocationIDBeginsANewCall}, {"duplicated-refusal", testRefusalHoldsForAProxysCopy},
-		{"overtaken-attempt", testOvertakenAttemptOfCppIsNotApplied}, {"copied-repetition", testProxysCopyOfARepetitionHasNoConflict},
 		{"running-attempt", testRepetitionBeginsWithARunningAttempt}, {"ambiguous-result", testRepetitionOfCppSucceedsOnlyIfItsEffectHolds},
 		{"balanced-frames", testFFmpegFramesAreOrderedAcrossGateways}, {"balanced-conflict", testFFmpegFrameOfAnotherGatewayHidesNoConflict},
 		{"copied-attempt", testProxysCopyOfCppDeletesNoLaterSave}, {"recreated-bucket", testRepetitionInARecreatedBucketReplacesNoSave},
 		{"closing-proxy", testReusedInvocationIDOnClosingConnections}, {"prompt-copy", testPromptCopyOfCppReplacesNoSaveOfAnotherClient},
 		{"lost-attempt", testRepetitionOfALostAttemptReplacesNoSave}, {"late-copy", testLateCopyOfCppDeletesNoLaterSave},
+		{"crashed-gateway", testRepetitionAfterACrashReplacesNoChangeOfItsAccessKey},
+		{"own-file-after-crash", testKnownBugRepetitionAfterACrashRefusesItsOwnFile},
 		{"sequential-save-in-pause", testKnownBugPausedGatewayRefusesASequentialSave},
 		{"paused-frame", testFrameAtAPausedGatewayBeginsWithItsConnection},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},

@@ -14,7 +14,7 @@ import (
 
 // A gateway that stops takes the start times of its calls with it. So if no gateway knows the first attempt of a repetition,
 // and one may have lost it, each recent save may overlap the call. Only those of its own access key count as earlier,
-// or a client that rewrites one key would fail at each loss of a gateway.
+// or a client that rewrites one key would fail at each restart of a gateway. After a crash none does: see handover.go.
 
 const (
 	// maxRepetitionDelay is how long a lost first attempt may precede its repetition: twice the read timeout of boto3 and the AWS CLI.
@@ -62,9 +62,13 @@ func (l *gatewayLosses) mayHaveLostAttempt(startTime time.Time, answers []engine
 
 // protectRecentSave returns the handle for the write of key by r, whose first attempt may be lost.
 func (r *request) protectRecentSave(key string) (*client.Allocation, error) {
-	if !r.isFirstAttemptLost {
+	beginWrite := engine.Call.BeginUndatedWrite
+	switch {
+	case r.isAfterCrash:
+		beginWrite = engine.Call.BeginWriteAfterCrash
+	case !r.isFirstAttemptLost:
 		return r.allocation, nil
 	}
-	begun, err := r.getHandle().BeginCall().BeginUndatedWrite(r.ctx, key, r.callStart.time.Add(-maxRepetitionDelay))
+	begun, err := beginWrite(r.getHandle().BeginCall(), r.ctx, key, r.callStart.time.Add(-maxRepetitionDelay))
 	return (*client.Allocation)(begun), err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,17 +20,14 @@ import (
 func testRepetitionOfALostAttemptReplacesNoSave(f *fixture) {
 	colleague := f.withNewKey().withSecondGateway()
 	f.mustPut("source", makeData(2))
-	f.mustPut("own", makeData(1))
 	colleague.mustPut("dated", makeData(1))
 	f.withSecondGateway().refuseFirstAttempt("dated")
 	f.refuseFirstAttempt("saved")
 	for _, key := range []string{"saved", "conditional"} {
 		colleague.mustPut(key, makeData(3))
 	}
-	for directory, author := range map[string]*fixture{"own-directory/": f, "other-directory/": colleague} {
-		f.mustPut("draft/file", makeData(3))
-		author.renameDirectory("draft/", directory)
-	}
+	f.mustPut("draft/file", makeData(3))
+	colleague.renameDirectory("draft/", "other-directory/")
 	f.cluster.Kill("gateway-0")
 	f.cluster.Start("gateway-0")
 
@@ -52,7 +50,7 @@ func testRepetitionOfALostAttemptReplacesNoSave(f *fixture) {
 
 	_, err = f.asAttempt(2).put("conditional", makeData(2), s3.PutObjectInput{IfMatch: aws.String("*")})
 	require.NoError(f, err)
-	for _, key := range []string{"own", "own-directory/file", "dated", "new"} {
+	for _, key := range []string{"dated", "new"} {
 		f.asAttempt(2).mustPut(key, makeData(2))
 		colleague.requireContent(key, makeData(2))
 	}
@@ -98,16 +96,96 @@ func TestRepetitionAsksAGatewayThatIsMarkedDown(t *testing.T) {
 	}, keyCount*500*time.Millisecond, 500*time.Millisecond)
 }
 
-// A client that has saved the key before its call sends the same requests, and its repetition must be applied.
-func TestKnownBugRepetitionOfALostAttemptReplacesASaveOfItsAccessKey(t *testing.T) {
+// stopGateway returns after the orderly exit.
+func (f *fixture) stopGateway(name string) {
+	process := f.cluster.GetProcess(name)
+	require.NoError(f, process.Signal(syscall.SIGTERM))
+	require.NoError(f, process.WaitForExit(f.ctx))
+}
+
+// requireProtectedChanges repeats puts of the keys "saved" and "deleted", which the same access key has changed since the first attempts.
+func (f *fixture) requireProtectedChanges(expectedStatus int, expectedCode string) {
+	for _, key := range []string{"saved", "deleted"} {
+		_, err := f.asAttempt(2).put(key, makeData(2), s3.PutObjectInput{})
+		f.requireError(err, expectedStatus, expectedCode)
+	}
+	f.requireContent("saved", makeData(3))
+	f.requireAbsent("deleted")
+}
+
+func (f *fixture) changeKeysAfterRefusedAttempts() {
+	for _, key := range []string{"saved", "deleted"} {
+		f.mustPut(key, makeData(1))
+		f.refuseFirstAttempt(key)
+	}
+	time.Sleep(overlapMargin)
+	f.mustPut("saved", makeData(3))
+	require.NoError(f, f.deleteKey("deleted"))
+}
+
+// crashFirstGateway returns when the second knows of the crash. In a new cluster, that has not heard the first yet, and must reconnect.
+func (f *fixture) crashFirstGateway() {
+	f.cluster.Kill("gateway-0")
+	f.cluster.Start("gateway-0")
+	probeCount := 0
+	require.Eventually(f, func() bool {
+		probeCount++
+		key := fmt.Sprint("probe-", probeCount)
+		if _, err := f.withSecondGateway().put(key, makeData(1), s3.PutObjectInput{}); err != nil {
+			return false
+		}
+		_, err := f.asAttempt(2).put(key, makeData(2), s3.PutObjectInput{})
+		return err != nil
+	}, clustertest.ConvergenceTimeout, 50*time.Millisecond, "no repetition was refused after the crash")
+}
+
+func testRepetitionAfterACrashReplacesNoChangeOfItsAccessKey(f *fixture) {
+	f.changeKeysAfterRefusedAttempts()
+	f.crashFirstGateway()
+	f.requireProtectedChanges(http.StatusInternalServerError, "InternalError")
+	f.asAttempt(2).mustPut("new", makeData(2))
+}
+
+// The repetition of a first attempt that the save has overlapped sends the same request, and must not be applied.
+func testKnownBugRepetitionAfterACrashRefusesItsOwnFile(f *fixture) {
+	f.mustPut("file", makeData(1))
+	f.crashFirstGateway()
+	_, err := f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+	f.Skip("known bug: after a gateway's crash, a repetition without a known first attempt cannot replace its client's earlier save")
+}
+
+// A recent crash would hide these cases, so they need their own cluster.
+func TestRepetitionAfterOrderlyRestarts(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1})
+	f, other := newFixture(t, cluster, "film"), newFixture(t, cluster, "other")
+	f.changeKeysAfterRefusedAttempts()
+	f.mustPut("own", makeData(1))
+	f.mustPut("draft/file", makeData(3))
+	f.renameDirectory("draft/", "own-directory/")
+	other.withNewKey().mustPut("file", makeData(3))
+	other.mustPut("draft/file", makeData(3))
+	other.withNewKey().renameDirectory("draft/", "directory/")
+	f.stopGateway("gateway-0")
+	f.withSecondGateway().requireProtectedChanges(http.StatusConflict, "OperationAborted")
+	f.asAttempt(2).mustPut("own", makeData(2))
+	cluster.Start("gateway-0")
+	f.asAttempt(2).mustPut("own-directory/file", makeData(2))
+	for _, key := range []string{"file", "directory/file"} {
+		_, err := other.asAttempt(2).put(key, makeData(2), s3.PutObjectInput{})
+		f.requireError(err, http.StatusInternalServerError, "InternalError")
+	}
+}
+
+// The last gateway to stop has no peer for its attempts. A client that has saved the key before its call sends the same requests.
+func TestKnownBugRepetitionAfterAllGatewaysStoppedReplacesASave(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
-	f.refuseFirstAttempt("file")
-	f.withSecondGateway().mustPut("file", makeData(3))
-	f.cluster.Kill("gateway-0")
-	require.Eventually(t, func() bool {
-		_, err := f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
-		return err == nil
-	}, clustertest.ConvergenceTimeout, 100*time.Millisecond, "the bug no longer shows")
+	f.changeKeysAfterRefusedAttempts()
+	f.stopGateway("gateway-0")
+	f.stopGateway("gateway-1")
+	f.cluster.Start("gateway-0", "gateway-1")
+	f.asAttempt(2).mustPut("saved", makeData(2))
 	t.Skip("known bug: the repetition replaces a save with the same access key that has overlapped its lost first attempt")
 }

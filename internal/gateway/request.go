@@ -51,6 +51,8 @@ type request struct {
 	callStart callStart
 	// isFirstAttemptLost is set if no gateway knows that attempt, and one may have lost it.
 	isFirstAttemptLost bool
+	// isAfterCrash is set if no gateway knows that attempt, and one has ended without handing over its attempts.
+	isAfterCrash bool
 	// answers is nil unless the answer to the request is still to be recorded there.
 	answers *answeredCalls
 	// replaceReusedID, recordVersion and findPredecessor are those of engine.Caller.

@@ -14,13 +14,13 @@ Found by an independent test, by a model. All three cases are costs of [a fix](r
 In case 1 the entry names the directory and not the file, and in case 2 it is pruned. In case 3, an orderly stop counts as a loss of that gateway's memory, which it is.
 
 **Fix of case 1.** `isOnlyAuthor` also matches changes of a prefix. So a directory's rename counts as a file's rename does, including the known issue of a change with the same access key during the call.
-Another key's change of a prefix in the same batch, which was ignored, now protects the file. `TestS3/lost-attempt` renames a directory with each key.
+Another key's change of a prefix in the same batch, which was ignored, now protects the file. `TestRepetitionAfterOrderlyRestarts` renames a directory with each key.
 
 | Option for cases 2 and 3 | Verdict |
 |---|---|
 | Take a file without a known author for the caller's | Not built. It would replace a colleague's save that no history retains |
 | Keep the author with each file | Not built. It changes the stored format |
 | Do not count an orderly stop | Not built. That gateway may have refused a first attempt, whose repetition would replace a save again |
-| A stopping gateway hands its failed attempts to the others, or to its successor | Not tried. It should fix both cases for orderly restarts, and needs a new message and a durable record of the handover |
+| A stopping gateway hands its failed attempts to the others, or to its successor | The [handover](repetition-of-lost-attempt.md) exists now, but an orderly stop still counts. To end that is not tried: a starting gateway would have to know that its predecessor's attempts are with a running peer |
 
 **Tests.** Both scripts, in `test/knownbugs/testdata`. The second is a race, and can pass.

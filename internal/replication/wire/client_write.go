@@ -33,6 +33,10 @@ type FetchClientWriteReply struct {
 	IsFirstAttempt bool
 	// Uptime is how far the gateway's memory reaches back.
 	Uptime time.Duration
+	// IsStopping means that the gateway serves no more S3 requests, and has begun to send HandOverAttempts.
+	IsStopping bool
+	// HasSeenCrash means that a gateway has recently ended without HandOverAttempts.
+	HasSeenCrash bool
 }
 
 // Code implements codec.Value.
@@ -44,4 +48,30 @@ func (r *FetchClientWriteReply) Code(c *codec.Codec) {
 	c.Bool(&r.IsCommitting)
 	c.Bool(&r.IsFirstAttempt)
 	codec.Int(c, &r.Uptime)
+	c.Bool(&r.IsStopping)
+	c.Bool(&r.HasSeenCrash)
+}
+
+// HandOverAttempts is the last request of a gateway that stops in order. Its sender tolerates a refusal.
+type HandOverAttempts struct {
+	Attempts []FailedAttempt
+}
+
+// FailedAttempt is the earliest known attempt of a call that its SDK may still repeat. The fields are as in FetchClientWriteReply.
+type FailedAttempt struct {
+	ID             cluster.UniqueID
+	Age            time.Duration
+	IsFirstAttempt bool
+}
+
+// GetKind implements Request.
+func (*HandOverAttempts) GetKind() Kind { return KindHandOverAttempts }
+
+// Code implements codec.Value.
+func (m *HandOverAttempts) Code(c *codec.Codec) {
+	codec.Slice(c, &m.Attempts, func(attempt *FailedAttempt, c *codec.Codec) {
+		attempt.ID.Code(c)
+		codec.Int(c, &attempt.Age)
+		c.Bool(&attempt.IsFirstAttempt)
+	})
 }

@@ -27,7 +27,7 @@ var localFields = []string{
 }
 
 // firstVersions has the kinds that are newer than wire.MinVersion.
-var firstVersions = map[wire.Kind]wire.Version{wire.KindCheckRanges: 4, wire.KindFetchClientWrite: 4}
+var firstVersions = map[wire.Kind]wire.Version{wire.KindCheckRanges: 4, wire.KindFetchClientWrite: 4, wire.KindHandOverAttempts: 4}
 
 func listKinds(version wire.Version) []wire.Kind {
 	return slices.DeleteFunc(wire.ListKinds(), func(kind wire.Kind) bool { return firstVersions[kind] > version })

@@ -51,6 +51,7 @@ const (
 	KindProbe Kind = 65
 
 	KindFetchClientWrite Kind = 66
+	KindHandOverAttempts Kind = 67
 )
 
 // messages is the table of all requests between processes. The row of an unknown kind is zero.
@@ -101,4 +102,5 @@ var messages = [math.MaxUint8 + 1]Message{
 
 	KindFetchClientWrite: describe[FetchClientWrite, FetchClientWriteReply]("fetch_client_write",
 		ServiceHome, AccessGateway, CategoryUnmeasured),
+	KindHandOverAttempts: describe[HandOverAttempts, StatusReply]("hand_over_attempts", ServiceHome, AccessGateway, CategoryUnmeasured),
 }

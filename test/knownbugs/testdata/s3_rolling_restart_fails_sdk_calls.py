@@ -18,7 +18,7 @@ import threading
 import time
 
 from lib.harness import IS_CONTROL, PORT_BASE, check_promise, is_running, require, start_cluster, wait_until
-from lib.processes import kill_processes, read_command, spawn_process
+from lib.processes import read_command, spawn_process
 
 PYTHON = shutil.which("python3", path=".tools/s3-clients/bin")
 require(PYTHON and shutil.which("nginx"), ".tools/s3-clients or nginx is not installed")
@@ -50,7 +50,10 @@ with start_cluster(gateways=3) as cluster:
     colleague = json.loads(cluster.require_cli("key", "create", "colleague", "--write", "film", "--json"))
     keys = [(gateways[0].access_key, gateways[0].secret_key), (colleague["access_key"], colleague["secret_key"])]
     commands = {name: [*read_command(cluster, name), "--shutdown-delay", "5s"] for name in NAMES}
-    kill_processes(cluster, *NAMES)
+    # A crash would make the gateways refuse more for 2 minutes.
+    pids = [cluster.get_process(name)["pid"] for name in NAMES]
+    cluster.send_signal(signal.SIGTERM, *NAMES)
+    wait_until(lambda: not any(map(is_running, pids)), 30, "exit of the gateways")
     for name in NAMES:
         spawn_process(cluster, name, commands[name])
     for gateway in gateways:

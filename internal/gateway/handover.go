@@ -1,0 +1,204 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/engine"
+)
+
+// A gateway that stops in order hands its failed attempts to the others. One that ends without that has crashed, and a repetition
+// without a known first attempt then replaces no recent change at all. That fails a client that rewrites its own files,
+// so a crash needs evidence: a gateway of an earlier release, or one that was never heard, gives none.
+
+const (
+	// runningMarkerName is a file in the data directory that only an orderly stop removes.
+	runningMarkerName = "running"
+	// handoverTimeout lets the connection to a gateway that has just started be established. A peer that is gone delays the exit that long.
+	handoverTimeout       = 2 * time.Second
+	handoverRetryInterval = 50 * time.Millisecond
+)
+
+type crashDetector struct {
+	mutex sync.Mutex
+	// servingIDs are the gateways that have answered since their last handover, and so owe another.
+	servingIDs []cluster.GatewayID
+	// askingIDs are the gateways that have asked this one since their last handover, and so may expect its own.
+	askingIDs []cluster.GatewayID
+	// handoverCount invalidates the answers to polls that a handover has overlapped.
+	handoverCount int
+	lastCrashTime time.Time
+	isStopping    bool
+}
+
+func (d *crashDetector) listServingIDs() []cluster.GatewayID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.servingIDs)
+}
+
+func (d *crashDetector) answerGateway(id cluster.GatewayID) (isStopping, hasSeenCrash bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !slices.Contains(d.askingIDs, id) {
+		d.askingIDs = append(d.askingIDs, id)
+	}
+	return d.isStopping, time.Since(d.lastCrashTime) < maxRepetitionDelay
+}
+
+func (d *crashDetector) isKnownToRun(id cluster.GatewayID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Contains(d.servingIDs, id) || slices.Contains(d.askingIDs, id)
+}
+
+// forgetGateway needs d.mutex.
+func (d *crashDetector) forgetGateway(id cluster.GatewayID) {
+	isEqual := func(other cluster.GatewayID) bool { return other == id }
+	d.servingIDs, d.askingIDs = slices.DeleteFunc(d.servingIDs, isEqual), slices.DeleteFunc(d.askingIDs, isEqual)
+}
+
+// hasCrashEvidence takes servingIDs from before the question, because a gateway that has started meanwhile was not asked.
+func (d *crashDetector) hasCrashEvidence(servingIDs []cluster.GatewayID, answers []engine.RemoteClientWrite) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, id := range d.servingIDs {
+		hasAnswered := slices.ContainsFunc(answers, func(answer engine.RemoteClientWrite) bool { return answer.Gateway == id })
+		if !hasAnswered && slices.Contains(servingIDs, id) {
+			return true
+		}
+	}
+	return time.Since(d.lastCrashTime) < maxRepetitionDelay ||
+		slices.ContainsFunc(answers, func(answer engine.RemoteClientWrite) bool { return answer.HasSeenCrash })
+}
+
+func (d *crashDetector) recordHandover(sender cluster.GatewayID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.handoverCount++
+	d.forgetGateway(sender)
+}
+
+// pollGateways asks only the gateways whose state in the map differs from servingIDs. It must not run concurrently with itself.
+func (d *crashDetector) pollGateways(gateways []cluster.Gateway, fetchAnswer func(*cluster.Gateway) *engine.RemoteClientWrite) {
+	// A removed gateway is no longer listed, and has had no time for a handover.
+	for _, id := range d.listServingIDs() {
+		if !slices.ContainsFunc(gateways, func(gateway cluster.Gateway) bool { return gateway.ID == id }) {
+			gateways = append(gateways, cluster.Gateway{ID: id})
+		}
+	}
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	handoverCount := d.handoverCount
+	for _, gateway := range gateways {
+		if gateway.Up != slices.Contains(d.servingIDs, gateway.ID) {
+			polls.Go(func() { d.recordPoll(&gateway, fetchAnswer(&gateway), handoverCount) })
+		}
+	}
+}
+
+func (d *crashDetector) recordPoll(gateway *cluster.Gateway, answer *engine.RemoteClientWrite, handoverCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case handoverCount != d.handoverCount:
+	case gateway.Up && answer != nil && !answer.IsStopping:
+		d.servingIDs = append(d.servingIDs, gateway.ID)
+	case !gateway.Up && answer == nil:
+		d.forgetGateway(gateway.ID)
+		d.lastCrashTime = time.Now()
+	}
+}
+
+func (h *handler) pollPeers(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, gatewayPollInterval) {
+		h.crashes.pollGateways(h.engine.ListOtherGateways(), func(gateway *cluster.Gateway) *engine.RemoteClientWrite {
+			// The end of ctx must not resemble a gateway without an answer.
+			return h.engine.FetchClientWrite(context.WithoutCancel(ctx), gateway, cluster.UniqueID{})
+		})
+	}
+}
+
+// createRunningMarker must precede all requests. It counts an existing marker as a crash of the previous process.
+// It does not sync, because a busy disk would prolong each restart.
+func (h *handler) createRunningMarker(dataDirectory string) (removeMarker func()) {
+	path := filepath.Join(dataDirectory, runningMarkerName)
+	if _, err := os.Stat(path); err == nil {
+		h.crashes.lastCrashTime = time.Now()
+	} else if err := os.WriteFile(path, nil, 0o600); err != nil {
+		h.logger.Warn("cannot create the marker by which the next start detects a crash", "path", path, "error", err)
+	}
+	return func() { _ = os.Remove(path) } // A remaining marker only causes refusals.
+}
+
+func (h *handler) newClientWriteMemory() engine.ClientWriteMemory {
+	return engine.ClientWriteMemory{
+		FindWrite: func(sender cluster.GatewayID, id cluster.UniqueID) engine.ClientWrite {
+			write := h.findClientWrite(id)
+			write.IsStopping, write.HasSeenCrash = h.crashes.answerGateway(sender)
+			return write
+		},
+		AcceptHandover: func(sender cluster.GatewayID, attempts []engine.FailedAttempt) {
+			h.openCalls.addFailedAttempts(attempts)
+			h.crashes.recordHandover(sender)
+		},
+	}
+}
+
+// handOverAttempts must follow the last S3 request.
+func (h *handler) handOverAttempts(ctx context.Context) {
+	h.crashes.mutex.Lock()
+	h.crashes.isStopping = true
+	h.crashes.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	attempts := h.openCalls.listFailedAttempts()
+	var handovers sync.WaitGroup
+	defer handovers.Wait()
+	for _, gateway := range h.engine.ListOtherGateways() {
+		if !gateway.Up && !h.crashes.isKnownToRun(gateway.ID) {
+			continue
+		}
+		handovers.Go(func() {
+			for h.engine.HandOverAttempts(ctx, gateway.ID, attempts) != nil {
+				if !h.crashes.isKnownToRun(gateway.ID) || !wait.Sleep(ctx, handoverRetryInterval) {
+					return
+				}
+			}
+		})
+	}
+}
+
+// listFailedAttempts includes those that other gateways have handed over, so they outlast a rolling restart.
+func (c *openCalls) listFailedAttempts() (attempts []engine.FailedAttempt) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	starts := map[cluster.UniqueID]callStart{}
+	maps.Copy(starts, c.failed.earlier)
+	maps.Copy(starts, c.failed.recent)
+	for id, start := range starts {
+		if age := time.Since(start.time); age < maxRepetitionDelay {
+			attempts = append(attempts, engine.FailedAttempt{ID: id, Age: age, IsFirstAttempt: start.isFirstAttempt})
+		}
+	}
+	return attempts
+}
+
+func (c *openCalls) addFailedAttempts(attempts []engine.FailedAttempt) {
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, attempt := range attempts {
+		start, _ := c.failed.findValue(attempt.ID)
+		c.failed.setValue(attempt.ID, mergeCallStarts(start, callStart{now.Add(-attempt.Age), attempt.IsFirstAttempt}), minEndedCallCount)
+	}
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine"
+)
+
+func TestCrashNeedsEvidence(t *testing.T) {
+	up, down := []cluster.Gateway{{ID: 1, Up: true}}, []cluster.Gateway{{ID: 1}}
+	answer := &engine.RemoteClientWrite{Gateway: 1}
+	stoppingAnswer := &engine.RemoteClientWrite{Gateway: 1, ClientWrite: engine.ClientWrite{IsStopping: true}}
+	poll := func(d *crashDetector, gateways []cluster.Gateway, answer *engine.RemoteClientWrite) {
+		d.pollGateways(gateways, func(*cluster.Gateway) *engine.RemoteClientWrite { return answer })
+	}
+	for name, test := range map[string]struct {
+		prepare         func(d *crashDetector)
+		isCrashExpected bool
+	}{
+		"serving":      {func(d *crashDetector) { poll(d, up, answer) }, true},
+		"never heard":  {func(d *crashDetector) { poll(d, up, nil) }, false},
+		"handover":     {func(d *crashDetector) { poll(d, up, answer); d.recordHandover(1) }, false},
+		"late poll":    {func(d *crashDetector) { d.recordHandover(1); poll(d, up, stoppingAnswer) }, false},
+		"next process": {func(d *crashDetector) { d.recordHandover(1); poll(d, up, answer) }, true},
+		"overlapped poll": {func(d *crashDetector) {
+			d.pollGateways(up, func(*cluster.Gateway) *engine.RemoteClientWrite { d.recordHandover(1); return answer })
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var d crashDetector
+			test.prepare(&d)
+			poll(&d, down, answer)
+			require.False(t, d.hasCrashEvidence(d.listServingIDs(), []engine.RemoteClientWrite{*answer}), "down in the map, but answering")
+			require.False(t, d.hasCrashEvidence(nil, nil), "first heard after the question")
+			require.Equal(t, test.isCrashExpected, d.hasCrashEvidence(d.listServingIDs(), nil), "silent")
+			poll(&d, down, nil)
+			_, hasSeenCrash := d.answerGateway(2)
+			require.Equal(t, test.isCrashExpected, hasSeenCrash, "down")
+			require.Equal(t, test.isCrashExpected, d.hasCrashEvidence(nil, nil), "down")
+			d.lastCrashTime = d.lastCrashTime.Add(-maxRepetitionDelay)
+			require.False(t, d.hasCrashEvidence(d.listServingIDs(), nil), "down for maxRepetitionDelay")
+		})
+	}
+	answer.HasSeenCrash = true
+	require.True(t, new(crashDetector).hasCrashEvidence(nil, []engine.RemoteClientWrite{*answer}), "seen by a peer")
+}
+
+func TestRecentAttemptsAreHandedOn(t *testing.T) {
+	var calls openCalls
+	id := cluster.UniqueID{Sequence: 1}
+	calls.addFailedAttempts([]engine.FailedAttempt{
+		{ID: id, Age: time.Minute, IsFirstAttempt: true}, {ID: id}, {ID: cluster.UniqueID{Sequence: 2}, Age: maxRepetitionDelay},
+	})
+	attempts := calls.listFailedAttempts()
+	require.Len(t, attempts, 1)
+	require.True(t, attempts[0].IsFirstAttempt)
+	require.GreaterOrEqual(t, attempts[0].Age, time.Minute)
+}
