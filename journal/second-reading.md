@@ -89,7 +89,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 
 | Case | Argument | Verdict |
 |---|---|---|
-| A proxy's copy of a C++ SDK write, after a save from the same machine | [Two forked jobs send the same bytes](bugs/prompt-copy-of-cpp-attempt.md) | **Fix left.** The entry names one that closes the case, and rejects it unbuilt: delay the answer until the second of its signature ends |
+| A proxy's copy of a C++ SDK write, after a save from the same machine | [Two forked jobs send the same bytes](bugs/prompt-copy-of-cpp-attempt.md) | Sound since a real attempt. A delay until the second of the signature ends closed the case, but slowed plain pyarrow jobs that reuse a key 10 to 50 times |
 | A gateway is lost after a first attempt | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fixed since** for a crash, with a 500, and for a rolling restart, with a handover. **Fix left** for a stop of all gateways: the last could store its attempts on its disk. Sound beyond 2 minutes, as a delayed write |
 | A renamed, lost file and a deleted snapshot | [The prune records one rename, and format 3 none](bugs/rename-released-readable-version.md) | Fixed for one rename, also if its target is replaced. **Fix left** for a second rename before the replacement, with a reverse index, and for a batch of format 3, whose record the prune could decode. Sound for a rename that expired in format 3, and for a member with the earlier release |
 | A merge into a younger working copy | [A fresh copy has the same order of times](bugs/open-merge-into-younger-copy.md) | Fixed for an edit in that copy, by the birth time of the marker. For an earlier edit, the attempt caused false conflicts in fresh copies |
@@ -136,5 +136,5 @@ These are the rows of the [fault model](../docs/guarantees.md#fault-model):
 | s3fs 1.90 cannot write | [Right and wrong saves are identical](bugs/s3fs-truncation.md) | Sound. It is a refusal |
 | rclone drops the permissions of directories | [It never requests them](bugs/rclone-directory-permissions.md) | Sound |
 | `rclone --checksum` without an MD5 | [Each option reads whole files](bugs/cli-files-without-md5.md) | **Fix left,** at that cost: none of the options was built. New files that are written in order now have one |
-| A wrong 304 for a future `Last-Modified` | [An earlier release kept no record](bugs/future-last-modified.md) | **Fix left,** which differs from S3: the entry calls a rule of equal times complete |
+| A wrong 304 for a future `Last-Modified` | [An earlier release kept no record](bugs/future-last-modified.md) | Sound since a real attempt. A rule of equal times closed the case, but told a program that polls that an unchanged file had changed |
 | A long copy outlasts a client's timeout | [Interim responses can fail an unknown client](bugs/long-copy-timeout.md) | Sound, after real attempts. The outcome is unknown, and not wrong |

@@ -12,7 +12,7 @@ Found by a model, as [a lead](leads-gateway.md) (`s3_future_last_modified_valida
 
 | Option | Verdict |
 |---|---|
-| Require equal times | Not built, although it is complete. Each program that polls with the time of its last visit would see a change, unlike in S3 and in the previous release |
+| Require equal times | Built later, and rejected. The script passed. But boto3 with the time of its last visit in `IfModifiedSince` then got 200 and the whole of an unchanged file, where it had got 304. That is a wrong answer on every cluster, in exchange for one that needs a wrong clock under release 0.1.0 |
 | Require them only in allocations of release 0.1.0 | Not built. Their state no longer shows that origin, and over 3 wrong members still cause such times |
 | Never send a future `Last-Modified` | Not built. It does nothing for the copies that caches already hold |
 | Record each step back of the allocation's time | Not built. The step usually precedes the upgrade, while the file keeps its time until it is replaced |

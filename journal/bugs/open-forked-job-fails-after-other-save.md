@@ -13,6 +13,6 @@ The tester saw 4 of 10 jobs get 500. Their copy is applied and their deletion is
 | Accept any last writer with the same machine and access key | Not built. It widens the open loss from one SDK to every program of that machine, and behind such a proxy to every machine |
 | Apply the SDK's second attempt | Not built. That also follows the 500 for a proxy's copy |
 | A gateway setting that says that no proxy repeats requests | Not built. It is safe, but helps only those who set it |
-| Delay the answer until the second of the signature ends, as in [that fix's options](prompt-copy-of-cpp-attempt.md) | Not tried. It would close both this refusal and the open loss, and slow sequential writes of one key |
+| Delay the answer until the second of the signature ends, as in [that fix's options](prompt-copy-of-cpp-attempt.md) | Built for the saves of that SDK only, and rejected, because it slowed plain jobs to one or two iterations a second. This case would need it for every client's saves |
 
 **Test.** The script, in `test/knownbugs/testdata`.
