@@ -105,6 +105,8 @@ func areThreadsStopped(pid int) bool {
 
 // pauseProcesses returns once every thread of the processes has stopped.
 func (f *fixture) pauseProcesses(names ...string) {
+	// A gateway counts the 50 ms after its pause as part of it, and may refuse the next test's writes in that time.
+	f.Cleanup(func() { time.Sleep(60 * time.Millisecond) })
 	f.cluster.Pause(names...)
 	for _, name := range names {
 		pid := f.cluster.GetProcess(name).PID

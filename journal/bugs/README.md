@@ -373,6 +373,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The repetition of a refused write replaced a save](repetition-at-another-gateway.md)
 - [ffmpeg's frames conflicted at two gateways, or filled their bucket's share](ffmpeg-frames-at-two-gateways.md)
 - [A request of the SDK for C++ got another call's result, or was applied twice](proxy-repeated-cpp-attempt.md)
+- [A gateway's pause in one test failed the next](flaky-test-after-gateway-pause.md)
 - [A proxy's prompt copy of a write by the SDK for C++ replaced another client's save](prompt-copy-of-cpp-attempt.md)
 - [The repetition of an attempt that a lost gateway had received replaced a save](repetition-of-lost-attempt.md)
 - [A proxy's late copy of a write by the SDK for C++ was applied again](late-copy-of-cpp-attempt.md)
