@@ -281,7 +281,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A scan ended early, and a rebuilt member lacked files](truncated-scans.md)
 - [Two owners held one exclusive lock](two-holders-of-one-lock.md)
 - [The rename of a lost file released its only readable version](rename-released-readable-version.md)
-- Open: [A new file at a lost file's former path releases its last readable version](open-former-path-releases-readable-version.md)
+- Partly open: [A new file at a lost file's former path releases its last readable version](open-former-path-releases-readable-version.md)
 - [Spread content was deleted on an unchecked member's list](release-from-unchecked-replica.md)
 - [The first write to a paused home replaced a later save](first-write-to-a-paused-home.md)
 - [A node that had left erased a batch that the members had lost](lost-tail-was-released.md)

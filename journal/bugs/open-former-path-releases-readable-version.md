@@ -1,12 +1,12 @@
 # A new file at a lost file's former path releases its last readable version
 
-Status: open. Found by an independent test, by a model: `prune_new_file_at_former_path_releases_lost_files_version`. Its expected-failure test is `TestKnownBugNewFileAtTheFormerPathOfALostFileReleasesItsEarlierVersion`.
+Status: fixed while the path has a file, and open after its deletion. Found by an independent test, by a model: `prune_new_file_at_former_path_releases_lost_files_version`.
 
 A file had a readable version and a lost one. Its directory was renamed, and an unrelated file was stored at its path. After the retention, the readable version was released.
 
 **Cause.** `findSuccessor` judges a path by its current file, or else by its last one. [The rule for renames](rename-released-readable-version.md) sees no rename between a kept file and that one.
 
-**An attempt, not merged.** The collector also read the path's first 17 superseded files from the first kept one, and took each for a moved file if it shared a blob, and the next file had another ID. That needs no format. In the collector's tests:
+**A first attempt, not merged.** The collector also read the path's first 17 superseded files from the first kept one, and took each for a moved file if it shared a blob, and the next file had another ID. That needs no format. In the collector's tests:
 
 | Case | Result |
 |---|---|
@@ -16,4 +16,16 @@ A file had a readable version and a lost one. Its directory was renamed, and an 
 | The new file is overwritten 40 times | All 42 versions stayed, because a release covers a whole path. A rotated log would grow for as long as the lost file exists |
 
 It also adds a scan and lookups of reference counts for each replaced path of a spread allocation. Without the bound, each pass would read all retained versions of a busy path.
-A complete fix needs an index of each path's renames, and a release of a range of versions. Neither was built.
+
+**Fix.** The collector reads the superseded files that one release can reach, and 16 more. One counts as renamed if the next file of the path begins after its end, and something shares its content (`KeptPath.Former`).
+Once the current file has 8 holders, the path is judged by that content, like one without a file. A plain overwrite leaves no gap, so it needs no lookup, and a copy of a lost file holds nothing. No replicated rule changes.
+
+**Tests.** `TestNewFileAtTheFormerPathOfALostFileReleasesNoEarlierVersion`, `TestReplacedOrDeletedLostFileHoldsNoLaterVersionsOfItsPath`, `TestRotatedFilesOfASpreadAllocationAreReleased`, and the mutant `release-ignores-former-files`.
+The simulator's check for needless kept files also accepts a lost former file.
+
+**Cost.** Each check of a kept path scans up to 64 KiB and 17 more of its superseded files. The later versions of the path still stay with the protected one, until the lost file is restored or deleted. The status names that wait.
+
+**What remains.**
+
+- The path has no file when the version expires or is checked, and its last file was deleted: `TestKnownBugDeletionAtTheFormerPathOfALostFileReleasesItsEarlierVersion`. The prune would have to search and mark the renames of each deleted path, which was not built.
+- By reading: a batch that renames the file and stores the new one leaves no gap. A rename that follows over 16 more versions, all of them lost, can be beyond the search. A version that only a snapshot has kept is not protected once the renamed file's entry at that path is released.

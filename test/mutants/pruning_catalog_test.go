@@ -30,6 +30,9 @@ var _ = registerMutants([]mutant{
 	{"release-ignores-replacement", replacedRenameTest, []edit{
 		{"node/gc/holders.go", "h.addFile(kept.Replacement)", "h.addFile(nil)"},
 	}},
+	{"release-ignores-former-files", "internal/node/gc.TestNewFileAtTheFormerPathOfALostFileReleasesNoEarlierVersion", []edit{
+		{"node/gc/holders.go", "h.addFile(kept.Former)", "h.addFile(nil)"},
+	}},
 	{"prune-ignores-replacement", replacedRenameTest, []edit{
 		{"replication/history/moved_files.go", " || a.hasReplacement(old)", ""},
 	}},

@@ -43,10 +43,11 @@ func (c *Collector) newHolderCheck(owner cluster.AllocationID) *holderCheck {
 	}
 }
 
-// addSuccessors appends two elements to counts: those of kept.Current and kept.Replacement.
+// addSuccessors appends three elements to counts: those of kept.Current, kept.Replacement and kept.Former.
 func (h *holderCheck) addSuccessors(kept history.KeptPath) {
 	h.addFile(kept.Current)
 	h.addFile(kept.Replacement)
+	h.addFile(kept.Former)
 }
 
 // addFile appends an element to counts. A file that is nil or empty counts as held by all members.

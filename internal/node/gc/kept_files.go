@@ -95,7 +95,11 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 	check.countHolders(func() {
 		var released []string
 		for index, kept := range page {
-			currentIndex, replacementIndex := 2*index, 2*index+1
+			currentIndex, replacementIndex, formerIndex := 3*index, 3*index+1, 3*index+2
+			// Once the current file is confirmed, a path with former files is judged like one without a file.
+			if kept.Former != nil && check.counts[currentIndex].confirmed >= SuccessorQuorum {
+				kept.Current, kept.IsMoved, currentIndex = kept.Former, true, formerIndex
+			}
 			switch counts := check.counts[currentIndex]; {
 			case check.counts[replacementIndex].confirmed < SuccessorQuorum:
 				kept.Current = kept.Replacement

@@ -263,12 +263,82 @@ func TestDeletionOfAFileThatOneBatchWroteAndRenamedReleasesItsEarlierVersion(t *
 	f.requireFragmentCount(2*time.Minute, 0)
 }
 
-// The collector judges a path by its current file, whatever was renamed from it before.
-func TestKnownBugNewFileAtTheFormerPathOfALostFileReleasesItsEarlierVersion(t *testing.T) {
+func TestNewFileAtTheFormerPathOfALostFileReleasesNoEarlierVersion(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlierCount, lostCount, laterCount int
+		beforeRename, afterRename           time.Duration
+		isOneBatch                          bool
+	}{
+		"one prune":                {lostCount: 1, laterCount: 1},
+		"after the expiry":         {lostCount: 1, laterCount: 1, afterRename: 3 * time.Minute},
+		"rename above the horizon": {lostCount: 3, laterCount: 1, beforeRename: 50 * time.Second},
+		"several releases":         {earlierCount: 300, lostCount: 1, laterCount: 1},
+		"overwritten":              {lostCount: 1, laterCount: 20},
+		"written and renamed":      {laterCount: 1, isOneBatch: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, time.Minute)
+			f.overwriteFile("draft", test.earlierCount)
+			f.client.Put("draft", "old")
+			version := f.getState().Head.Version
+			for range test.lostCount {
+				f.client.Put("draft", "new")
+				f.loseFile("draft")
+			}
+			f.Clock.Advance(test.beforeRename)
+			if test.isOneBatch {
+				f.putAndRenameDraft()
+				f.loseFile("final")
+			} else {
+				f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+			}
+			f.Clock.Advance(test.afterRename)
+			f.overwriteFile("draft", test.laterCount)
+			f.Clock.Advance(3 * time.Minute)
+			f.requireEarlierContent("draft", version, "old")
+
+			f.client.Put("final", "repaired")
+			f.requireFragmentCount(5*time.Minute, 2)
+			require.Zero(t, f.getState().KeptFileCount)
+		})
+	}
+}
+
+func TestReplacedOrDeletedLostFileHoldsNoLaterVersionsOfItsPath(t *testing.T) {
+	f := newFixture(t, time.Second)
+	for _, path := range []string{"copied", "deleted"} {
+		f.overwriteFile(path, 2)
+	}
+	f.applyChange(history.Change{Kind: history.ChangeCopy, Source: "copied", Path: "copy"})
+	f.setAttribute("deleted")
+	f.loseFile("copied")
+	f.loseFile("deleted")
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "deleted"})
+	for _, path := range []string{"copied", "deleted"} {
+		f.overwriteFile(path, 2)
+	}
+	f.requireFragmentCount(5*time.Minute, 3)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
+// Each prune of a spread allocation keeps the replaced files, and each rotation leaves a former file.
+func TestRotatedFilesOfASpreadAllocationAreReleased(t *testing.T) {
+	f := newSpreadFixture(t, spreadUploadTimeout)
+	for range 5 {
+		f.overwriteFile("log", 2)
+		f.applyChange(history.Change{Kind: history.ChangeRename, Source: "log", Path: "log.1"})
+	}
+	f.client.Put("log", "current")
+	f.requireFragmentCount(time.Minute, 2)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
+// The prune judges a path without a file by its last one.
+func TestKnownBugDeletionAtTheFormerPathOfALostFileReleasesItsEarlierVersion(t *testing.T) {
 	f := newFixture(t, time.Second)
 	f.renameLostFile(0)
-	f.requireFragmentCount(5*time.Minute, 2)
 	f.client.Put("shots/scene", "unrelated")
-	// With a fix, the earlier version stays, and the count is 3.
-	f.requireFragmentCount(5*time.Minute, 2)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "shots/scene"})
+	// With a fix, the earlier version stays, and the count is 2.
+	f.requireFragmentCount(5*time.Minute, 1)
 }

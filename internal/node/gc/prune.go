@@ -20,7 +20,7 @@ const SuccessorQuorum = cluster.WriteQuorum + 1
 
 const (
 	// pruneWorkLimit keeps one prune to about 100 versions, because the allocation's requests wait for it.
-	pruneWorkLimit = 64 << 10
+	pruneWorkLimit = history.ReleaseWorkLimit
 	// permissionTimeout is for how long the steps of a prune share one check of the members.
 	permissionTimeout = time.Second
 )

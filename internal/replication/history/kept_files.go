@@ -16,6 +16,9 @@ import (
 // MaxReleasedPaths limits PruneOptions.ReleasedPaths.
 const MaxReleasedPaths = 1024
 
+// ReleaseWorkLimit is the highest Change.WorkLimit with which KeptPath.Former covers all files that one release reaches.
+const ReleaseWorkLimit = 64 << 10
+
 // PruneOptions limits a ChangePrune to what its sender knows to be safe.
 type PruneOptions struct {
 	// KeepsReplaced keeps each expired file whose path has a current file.
@@ -114,6 +117,8 @@ type KeptPath struct {
 	IsMoved bool
 	// Replacement, unless nil, has replaced the renamed file at the target. Only an allocation with snapshots records targets.
 	Replacement *File
+	// Former, unless nil, has the extents of the files that were renamed from the path before it got its current file.
+	Former *File
 }
 
 // ScanKeptPaths iterates in order over the paths from start that have kept files.
@@ -141,7 +146,7 @@ func ScanKeptPaths(reader kv.Reader, allocation cluster.AllocationID, start stri
 func ScanSuccessorBlobs(reader kv.Reader, allocation cluster.AllocationID) iter.Seq[Blob] {
 	return func(yield func(Blob) bool) {
 		for kept := range ScanKeptPaths(reader, allocation, "") {
-			for _, file := range []*File{kept.Current, kept.Replacement} {
+			for _, file := range []*File{kept.Current, kept.Replacement, kept.Former} {
 				for index := 0; file != nil && index < len(file.Extents); index++ {
 					if extent := &file.Extents[index]; !extent.IsHole() && !yield(extent.Blob) {
 						return

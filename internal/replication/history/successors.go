@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -26,11 +27,44 @@ func newSuccessorFinder(reader kv.Reader, allocation cluster.AllocationID) *succ
 // findSuccessor returns a KeptPath without its LastVersion.
 func (f *successorFinder) findSuccessor(path string) KeptPath {
 	if file := decodeFile(f.reader.Get(f.keys.makeFileKey(path))); file != nil {
-		return KeptPath{Path: path, Current: file}
+		return KeptPath{Path: path, Current: file, Former: f.findFormerFiles(path, file)}
 	}
 	version := f.findLastChange(path)
 	moved, replacement := f.findMovedFile(path, version), f.findReplacement(f.loadOldFile(path, version))
 	return KeptPath{Path: path, Current: moved, IsMoved: moved != nil, Replacement: replacement}
+}
+
+// findFormerFiles returns the KeptPath.Former of a path with kept files. It reads the files that one release can reach, and some more.
+// The record of a rename may be pruned, so a file counts as renamed if it has left the path absent, and something shares its content.
+func (f *successorFinder) findFormerFiles(path string, current *File) (former *File) {
+	var previous []byte
+	var previousEnd uint64
+	addPrevious := func(next *File) {
+		if previous == nil || next.Version <= previousEnd {
+			return
+		}
+		old := decodeOldFile(previous)
+		for _, extent := range slices.Concat(old.Extents, old.movedExtents) {
+			// movedExtents hold no references, so their one reference is another file's.
+			if old.movedExtents != nil || IsBlobShared(f.reader, f.keys.allocation, extent.Blob.ID) {
+				former = cmp.Or(former, &File{Version: previousEnd})
+				former.Extents = append(former.Extents, extent)
+			}
+		}
+	}
+	firstKey := f.keys.makeOldFileKey(path, parseSupersedingVersion(findKeptKey(f.reader, f.keys, path, 0)))
+	work, laterCount := 0, 0
+	for key, value := range kv.ScanRange(f.reader, firstKey, f.keys.makeOldFileKey(path, latestVersion)) {
+		if addPrevious(decodeFileHeader(value)); work >= ReleaseWorkLimit {
+			if laterCount++; laterCount > maxScannedOldFiles {
+				return former
+			}
+		}
+		previous, previousEnd = append(previous[:0], value...), parseSupersedingVersion(key)
+		work += scannedPathWork + len(value)
+	}
+	addPrevious(current)
+	return former
 }
 
 // findReplacement returns the current file at old.movedPath, or nil if there is none or it has the moved extents.

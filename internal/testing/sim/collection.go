@@ -83,7 +83,7 @@ func (m *allocationModel) findNeedlessKeptFile() error {
 		return file != nil && m.hasStripe(file, func(stripe *stripeModel) bool { return stripe.isLost })
 	}
 	for kept := range history.ScanKeptPaths(m.store, m.id, "") {
-		if !isLost(kept.Current) && !isLost(kept.Replacement) {
+		if !isLost(kept.Current) && !isLost(kept.Replacement) && !isLost(kept.Former) {
 			return fmt.Errorf("version %d of %q is still kept", kept.LastVersion, kept.Path)
 		}
 	}
