@@ -12,3 +12,4 @@ The removal of a marker first unlinks the files directly in it.
 **Tests.** `TestUpdateReplacesAMarkerThatCannotBeRenamed` and `TestUpdateReplacesMarkersWithPlaceholderFiles`.
 
 **Limits.** A marker with a subdirectory, or of another account in a sticky `.ostraka`, is still not removed.
+The command then names the marker and the error, which it had ignored: `TestCloseReportsAMarkerThatWasNotRenewed`. It still succeeds, because [a refusal failed other accounts' commands](marker-refused-backups.md).

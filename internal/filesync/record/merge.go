@@ -64,10 +64,10 @@ func getUpdateTime(transaction *bbolt.Tx) (updatedAt uint64) {
 }
 
 // renewMarker leaves one marker, which no copy with other Bases has. It precedes the commit, so a crash looks like a restore.
-// A sticky directory or a lack of inodes can prevent that. The update then goes ahead under the earlier marker.
+// A sticky directory or a lack of inodes can prevent that. The update then goes ahead under the earlier marker, and Close reports it.
 func (s *store) renewMarker(bucket *bbolt.Bucket) error {
 	updatedAt := max(uint64(time.Now().UnixNano()), getUpdateTime(bucket.Tx())+1)
-	if s.replaceMarkers(s.getMarkerPath(updatedAt)) != nil {
+	if s.markerErr = s.replaceMarkers(s.getMarkerPath(updatedAt)); s.markerErr != nil {
 		return nil //nolint:nilerr // See above.
 	}
 	// A commit that outlasted the rename at a power cut would look like a merge.

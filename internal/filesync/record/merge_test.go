@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"testing"
@@ -57,4 +58,21 @@ func TestUpdateReplacesMarkersWithPlaceholderFiles(t *testing.T) {
 		require.NoError(t, os.WriteFile(s.getMarkerPath(updatedAt)+"/.gitkeep", nil, 0o600))
 	}
 	requireRenewedMarker(t, s)
+}
+
+func TestCloseReportsAMarkerThatWasNotRenewed(t *testing.T) {
+	s := createMarkedStore(t)
+	var messages []string
+	r := &Record{stores: []*store{s}}
+	r.options.PrintMessage = func(format string, arguments ...any) { messages = append(messages, fmt.Sprintf(format, arguments...)) }
+	r.Close()
+	require.Empty(t, messages)
+
+	unremovable := s.getMarkerPath(1 << 63)
+	require.NoError(t, os.MkdirAll(unremovable+"/child", 0o700))
+	require.NoError(t, s.saveUpdates(nil))
+	r.Close()
+	r.Close()
+	require.Len(t, messages, 1)
+	require.Contains(t, messages[0], unremovable)
 }

@@ -295,6 +295,11 @@ func (r *Record) Close() {
 			s.copyAccess() // A download may have changed the permissions of the root.
 		}
 		s.releaseLock()
+		if s.markerErr != nil {
+			r.options.PrintMessage("%s/ keeps an outdated marker, which can hide a merge of two copies or turn edits into conflicts; "+
+				"correct the cause: %v", s.directory, s.markerErr)
+			s.markerErr = nil
+		}
 	}
 	for _, directory := range r.filesystems {
 		_ = directory.Close() // It was only read.

@@ -47,6 +47,8 @@ type store struct {
 	// identity is that of DirectoryName.
 	identity uint64
 	trash    *Trash
+	// markerErr is why the last update could not renew the marker, or nil.
+	markerErr error
 
 	// values has the entries in the scope of the command, and updates their unsaved encodings. Record.mutex guards both.
 	values  map[string]*value
