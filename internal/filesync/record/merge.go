@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/bbolt"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -21,6 +22,14 @@ import (
 // as does the sequence number of the updated bucket. The names sort by time.
 // rsync would fail to read a file that is renamed during a backup, and can omit a link.
 const markerFormat = ".state-%020d"
+
+// writerTagMask selects the bits of that time, 66 µs, which instead identify the DirectoryName of the update.
+const writerTagMask = 1<<16 - 1
+
+// computeWriterTag omits the file handle that is part of s.identity, because FUSE does not keep it between mounts.
+func (s *store) computeWriterTag() uint64 {
+	return xxh3.HashString(localfs.StatDirectory(s.directory+"/"+DirectoryName).Label) & writerTagMask
+}
 
 func (s *store) getMarkerPath(updatedAt uint64) string {
 	return getStorePath(s.directory, fmt.Sprintf(markerFormat, updatedAt))
@@ -66,7 +75,7 @@ func getUpdateTime(transaction *bbolt.Tx) (updatedAt uint64) {
 // renewMarker leaves one marker, which no copy with other Bases has. It precedes the commit, so a crash looks like a restore.
 // A sticky directory or a lack of inodes can prevent that. The update then goes ahead under the earlier marker, and Close reports it.
 func (s *store) renewMarker(bucket *bbolt.Bucket) error {
-	updatedAt := max(uint64(time.Now().UnixNano()), getUpdateTime(bucket.Tx())+1)
+	updatedAt := max(uint64(time.Now().UnixNano()), getUpdateTime(bucket.Tx())+writerTagMask+1)&^writerTagMask | s.computeWriterTag()
 	if s.markerErr = s.replaceMarkers(s.getMarkerPath(updatedAt)); s.markerErr != nil {
 		return nil //nolint:nilerr // See above.
 	}
@@ -107,12 +116,27 @@ type merge struct {
 	copiedAt int64
 }
 
+// estimateCreationTime returns a time that does not precede the creation of DirectoryName, or 0.
+// No command writes these files again, and rsync skips them if both copies have one origin.
+func (s *store) estimateCreationTime() (createdAt int64) {
+	for _, name := range []string{lockName, ignoreName} {
+		if file, _ := localfs.StatFile(getStorePath(s.directory, name)); file != nil && (createdAt == 0 || file.ChangeTime < createdAt) {
+			createdAt = file.ChangeTime
+		}
+	}
+	return createdAt
+}
+
 func (s *store) findMerge(transaction *bbolt.Tx) (m merge, err error) {
 	markers, err := s.listMarkers()
 	if updatedAt := getUpdateTime(transaction); len(markers) > 0 {
 		m.hasEarlierMarker = markers[0] < updatedAt && markers[len(markers)-1] <= updatedAt
 	}
 	createdAt := localfs.StatDirectory(s.directory + "/" + DirectoryName).BirthTime
+	// Without a birth time, the times alone would take each update on a mount for an arrival: its change time is that of the commit.
+	if updatedAt := getUpdateTime(transaction); createdAt == 0 && updatedAt != 0 && updatedAt&writerTagMask != s.computeWriterTag() {
+		createdAt = s.estimateCreationTime()
+	}
 	if database, _ := localfs.StatFile(getStorePath(s.directory, databaseName)); database != nil && createdAt != 0 {
 		switch writtenAt := database.ModTime.GetTime().UnixNano(); {
 		case createdAt < writtenAt && writtenAt < database.ChangeTime:

@@ -1,11 +1,16 @@
 package record
 
 import (
+	"os"
+	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
 
+	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/testing/syscalltest"
 )
 
@@ -20,4 +25,65 @@ func TestUpdateReplacesAMarkerThatCannotBeRenamed(t *testing.T) {
 	s := createMarkedStore(t)
 	syscalltest.DisableSystemCall(t, unix.SYS_RENAMEAT)
 	requireRenewedMarker(t, s)
+}
+
+// waitForNextFileTime returns once a changed file gets a later time than each earlier change.
+func waitForNextFileTime(t *testing.T) {
+	path, startedAt := t.TempDir()+"/clock", time.Now().UnixNano()
+	require.Eventually(t, func() bool {
+		err := os.WriteFile(path, []byte("."), 0o600)
+		state, _ := localfs.StatFile(path)
+		return err == nil && state.ChangeTime > startedAt
+	}, time.Minute, time.Millisecond)
+}
+
+func copyStore(t *testing.T, source *store) *store {
+	waitForNextFileTime(t)
+	copied := &store{pairing: pairing{directory: t.TempDir()}, bucket: source.bucket}
+	require.NoError(t, exec.Command("cp", "-a", source.directory+"/.", copied.directory).Run())
+	copied.identity = copied.readIdentity()
+	waitForNextFileTime(t)
+	return copied
+}
+
+// mirrorStore acts like rsync --archive --delete.
+func mirrorStore(t *testing.T, source, target *store) {
+	waitForNextFileTime(t)
+	script := `rmdir "$2"/.state-* && cp -a "$1"/.state-* "$1"/record.db "$2"`
+	command := exec.Command("bash", "-c", script, "mirror", getStorePath(source.directory, ""), getStorePath(target.directory, ""))
+	require.NoError(t, command.Run())
+}
+
+func readMerge(t *testing.T, s *store) (m merge) {
+	require.NoError(t, s.readBucket(func(bucket *bbolt.Bucket) (err error) {
+		m, err = s.findMerge(bucket.Tx())
+		return err
+	}))
+	return m
+}
+
+func TestArrivalIsFoundWithoutBirthTimes(t *testing.T) {
+	syscalltest.DisableSystemCall(t, unix.SYS_STATX)
+	source := createMarkedStore(t)
+	target := copyStore(t, source)
+	require.Zero(t, readMerge(t, target), "a fresh copy")
+
+	require.NoError(t, source.saveUpdates(nil))
+	mirrorStore(t, source, target)
+	require.NotZero(t, readMerge(t, target).arrivedAt)
+
+	require.NoError(t, target.saveUpdates(nil))
+	waitForNextFileTime(t)
+	require.NoError(t, os.Chmod(getStorePath(target.directory, databaseName), 0o600))
+	require.Zero(t, readMerge(t, target), "on a mount, the change time of each update follows its modification time")
+}
+
+func TestKnownBugArrivalWithoutBirthTimesNeedsAnOlderLockFile(t *testing.T) {
+	syscalltest.DisableSystemCall(t, unix.SYS_STATX)
+	source := createMarkedStore(t)
+	outdated := copyStore(t, source)
+	require.NoError(t, source.saveUpdates(nil))
+	younger := copyStore(t, outdated)
+	mirrorStore(t, source, younger)
+	require.Zero(t, readMerge(t, younger), "the bug is fixed: remove the known issue")
 }
