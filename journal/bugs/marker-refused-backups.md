@@ -11,3 +11,15 @@ Three regressions of [the detection of merges](merged-working-copies.md), found 
 **Test.** `TestMarkerIsADirectoryThatNoUpdateRequires`, and `TestMarkerIsSyncedBeforeItsCommit`.
 
 **Cost.** One sync for each update. The markers do not show an update that could not rename its own.
+
+## `rsync --prune-empty-dirs` omits the marker
+
+A tester, a model, reported this lead. Such a copying brings an edit without a marker, which is in the fault model. Three layouts of the marker were copied with rsync, once each, outside the product:
+
+| Content of the marker | `-aum`, `-rtum` | Renamed during `-a` | Renamed during `-aL` |
+|---|---|---|---|
+| Nothing | Omitted | Exit code 0 | 0 |
+| A file | Copied | 24 | 24 |
+| A link | Copied | 0 | 24 |
+
+Each content fails some backup that runs beside a command, and a link would also fail each `rsync -a` to a filesystem without links, which was not run. So the marker stays empty, and the manual names the flag.
