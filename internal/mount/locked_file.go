@@ -108,8 +108,13 @@ func (f *fileSystem) listLockedNodes(n *node, l *ownedLock) []*node {
 func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
 	var nodes []*node
 	f.runLocked(func() {
-		if l := n.volume.locks[makeLockKey(n, in)]; l != nil && l.wasExclusive {
-			nodes = slices.DeleteFunc(f.listLockedNodes(n, l), func(locked *node) bool { return !locked.mayHaveMappedWrites() })
+		key := makeLockKey(n, in)
+		for _, l := range n.volume.locks {
+			// A node that has become a conflict copy has another ID.
+			isOwned := l.key.owner == key.owner && l.key.isByteRange == key.isByteRange
+			if l.wasExclusive && (l.key == key || isOwned && l.handle != nil && l.handle.node == n) {
+				nodes = append(nodes, slices.DeleteFunc(f.listLockedNodes(n, l), func(locked *node) bool { return !locked.mayHaveMappedWrites() })...)
+			}
 		}
 	})
 	for _, mapped := range nodes {

@@ -293,8 +293,8 @@ func (l *ownedLock) mayGuard(other *node) bool {
 // findEarlierConflict returns errConflict if a save has put the writes of the holder of l to n into a conflict copy.
 // That may have been the unlock of another process, which shares the edit. The caller holds the mutex.
 func (l *ownedLock) findEarlierConflict(n *node) error {
-	hasWritten := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.hasWritten && l.holder.isCaller(h.opener) })
-	if hasWritten && l.wasExclusive && errors.Is(n.failure, errConflict) {
+	isRefused := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.mayHaveRefusedWrites() && l.holder.isCaller(h.opener) })
+	if isRefused && l.wasExclusive {
 		return errConflict
 	}
 	return nil

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"errors"
 	"slices"
 )
 
@@ -24,6 +25,11 @@ func (h *fileHandle) hasWriteLock() bool {
 		}
 	}
 	return false
+}
+
+// mayHaveRefusedWrites reports whether the conflict copy that the node of h has become may have its writes. The caller holds the mutex.
+func (h *fileHandle) mayHaveRefusedWrites() bool {
+	return (h.hasWritten || h.mayHaveWrittenPages) && errors.Is(h.node.failure, errConflict)
 }
 
 // findMappedWriter returns the handle of an exclusive lock's holder, or else named, through which the kernel has sent a mapped write.
@@ -48,6 +54,7 @@ func (e *edit) bindMappedWrite(h *fileHandle, change *modification) {
 	n, hasWriteLock := h.node, h.hasWriteLock()
 	for _, other := range h.listMappableHandles() {
 		e.bindEdit(other, change)
+		other.mayHaveWrittenPages = true
 		if !hasWriteLock && other.opener != h.opener && other.base != n.entry.stamp && !other.isSuperseded {
 			e.isOutdated = e.isOutdated || n.volume.bases.findOwnBase(n.getPath(), other.opener) != n.entry.stamp
 		}

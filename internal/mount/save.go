@@ -63,7 +63,7 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 		if h != nil && h.node != n {
 			return false
 		}
-		if h != nil && h.hasWritten {
+		if h != nil && (h.hasWritten || h.mayHaveRefusedWrites()) {
 			failure = n.failure
 		}
 		return n.edit != nil && (writer == nil || n.edit.writers[writer.id])

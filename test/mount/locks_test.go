@@ -39,6 +39,7 @@ func TestLocks(t *testing.T) {
 		"LateCreationKeepsLockedVersion": testLateCreationKeepsLockedVersion, "LateCreationKeepsContent": testLateCreationKeepsContent,
 		"UncertainCreationIsNoConflict": testUncertainCreationIsNoConflict, "DroppedCreationGetsNoLock": testDroppedCreationGetsNoLock,
 		"WaiterReadsNoConflictCopy": testWaiterReadsNoConflictCopy,
+		"EachMappingGetsConflict":   testEachMappingGetsConflict,
 	})
 }
 

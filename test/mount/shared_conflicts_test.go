@@ -30,3 +30,24 @@ func testWaiterReadsNoConflictCopy(t *testing.T, f *fixture) {
 	require.ErrorIs(t, <-result, syscall.ESTALE)
 	require.NoError(t, lockFile(holder, unix.LOCK_EX), "the refused lock is released")
 }
+
+func testEachMappingGetsConflict(t *testing.T, f *fixture) {
+	requirePrograms(t, "python3")
+	const saveInChild = "__import__('unittest').TestCase().assertRaises(OSError, os.fsync, descriptor)"
+	f.PutFile("synced", []byte("0"))
+	mapping := mapFile(t, f.first.openFile("synced", os.O_RDWR), 1)
+	runInChild := f.first.mapInChild("synced")
+	f.second.writeFile("synced", "1")
+	mapping[0] = 'X'
+	runInChild(saveInChild)
+	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), syscall.ESTALE)
+
+	f.PutFile("locked", []byte("00"))
+	file := f.first.openFile("locked", os.O_RDWR)
+	mapping, runInChild = mapFile(t, file, 1), f.first.mapInChild("locked")
+	require.NoError(t, lockRange(file, unix.F_WRLCK, 0, 1))
+	f.second.writeFile("locked", "01")
+	runInChild("os.pwrite(descriptor, b'Y', 1); " + saveInChild)
+	mapping[0] = 'X'
+	require.ErrorIs(t, lockRange(file, unix.F_UNLCK, 0, 1), syscall.ESTALE)
+}
