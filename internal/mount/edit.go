@@ -98,6 +98,9 @@ type modification struct {
 	lockOwner uint64
 	// isOpening marks the truncation by an open, and beginsSave one that the kernel can still repeat.
 	isOpening, beginsSave bool
+	// lastByte is nil unless the change has extended a file with several inodes. It is at lastOffset.
+	lastByte   []byte
+	lastOffset int64
 }
 
 func (c *modification) isMapped() bool { return c.writer == nil && !c.isOpening }
@@ -195,7 +198,9 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	}
 	e := n.edit
 	e.isOnlyCreation = false
-	err = change.apply(ctx, e)
+	if err = change.apply(ctx, e); err == nil {
+		f.recordExtension(ctx, h, &change)
+	}
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -107,6 +107,20 @@ func (f *fileSystem) runInvalidation(invalidate func()) {
 	_ = runInBackground(ctx, func() error { invalidate(); return nil }) // It continues after the timeout.
 }
 
+// recordExtension follows a change to the draft of the node of h, before the edit has its size. The caller holds the lock of that node.
+func (f *fileSystem) recordExtension(ctx context.Context, h *fileHandle, change *modification) {
+	e, hasOtherInodes := h.node.edit, false
+	if e.draft.GetSize() <= e.size {
+		return
+	}
+	if f.runLocked(func() { hasOtherInodes = len(h.listOtherInodes()) > 0 }); hasOtherInodes {
+		// The change has succeeded. After a failed read, the other inodes get the size with their next attributes.
+		if lastByte, offset := make([]byte, 1), e.draft.GetSize()-1; e.draft.ReadAt(ctx, lastByte, offset) == nil {
+			change.lastByte, change.lastOffset = lastByte, offset
+		}
+	}
+}
+
 // shareChange follows a change through h. It drops its range, or without one all pages, from the other inodes of its node.
 // The caller holds no lock.
 func (f *fileSystem) shareChange(h *fileHandle, change *modification) {
@@ -117,6 +131,10 @@ func (f *fileSystem) shareChange(h *fileHandle, change *modification) {
 			inode.unsharedChanges = append(inode.unsharedChanges, change)
 			// The next lock must not return before those pages are gone.
 			h.node.hasOutdatedPages = h.node.hasOutdatedPages || !change.mayWaitFor(h, inode)
+			if change.lastByte != nil && !change.mayWaitFor(h, inode) {
+				inode.hasMissedExtension = true
+				h.node.adoptionCount++
+			}
 		}
 	})
 	for _, inode := range others {
@@ -127,7 +145,13 @@ func (f *fileSystem) shareChange(h *fileHandle, change *modification) {
 			})
 		}
 		if change.mayWaitFor(h, inode) {
-			f.runInvalidation(invalidate)
+			f.runInvalidation(func() {
+				// A page fault, a writeback and sendfile end at the kernel's size without asking. See updateKernel.
+				if change.lastByte != nil {
+					f.server.InodeNotifyStoreCache(inode.id, change.lastOffset, change.lastByte)
+				}
+				invalidate()
+			})
 		} else {
 			f.server.InodeNotify(inode.id, withoutPages, 0)
 			go invalidate()

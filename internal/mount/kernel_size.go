@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,10 @@ type kernelSize struct {
 	hasUncachedAttributes bool
 
 	// fileSystem.mutex guards the fields below. hasGrown means that the kernel may lack the end of an adopted version.
-	hasGrown      bool
+	hasGrown bool
+	// hasMissedExtension means that this inode may lack the end of a change through another one.
+	hasMissedExtension bool
+	// adoptionCount includes such changes.
 	adoptionCount uint64
 	// shrunkAt is the last adoption of a shorter version, and pageReadAt the last cached read.
 	shrunkAt, pageReadAt time.Time
@@ -55,23 +59,24 @@ func (f *fileSystem) updateKernel(ctx context.Context, n *node, isForced bool) e
 	n.refreshMutex.Lock()
 	defer n.refreshMutex.Unlock()
 	var adoptionCount uint64
-	var isOutdated, hasGrown, hasAdoptedVersion bool
-	var inodes []*node
+	var isOutdated, hasAdoptedVersion bool
+	var shortInodes []*node
 	f.runLocked(func() {
-		adoptionCount, isOutdated, hasGrown = n.adoptionCount, n.hasOutdatedPages, n.hasGrown
-		hasAdoptedVersion, inodes = n.hasAdoptedVersion, n.listInodes()
+		adoptionCount, isOutdated, hasAdoptedVersion = n.adoptionCount, n.hasOutdatedPages, n.hasAdoptedVersion
+		// In the inode that was extended, the stored byte could replace a concurrent mapped write.
+		shortInodes = slices.DeleteFunc(n.listInodes(), func(inode *node) bool { return !n.hasGrown && !inode.hasMissedExtension })
 	})
 	if !isOutdated && !isForced {
 		return nil
 	}
-	if hasGrown {
+	if len(shortInodes) > 0 {
 		lastByte, offset, err := f.readLastByte(ctx, n)
 		if err != nil {
 			return err
 		}
 		// Otherwise a concurrent read would get the zeros behind the earlier end.
 		f.invalidatePages(n)
-		for _, inode := range inodes {
+		for _, inode := range shortInodes {
 			f.server.InodeNotifyStoreCache(inode.id, offset, lastByte)
 		}
 	}
@@ -82,6 +87,9 @@ func (f *fileSystem) updateKernel(ctx context.Context, n *node, isForced bool) e
 	f.runLocked(func() {
 		if n.adoptionCount == adoptionCount {
 			n.hasOutdatedPages, n.hasGrown = false, false
+			for _, inode := range shortInodes {
+				inode.hasMissedExtension = false
+			}
 		}
 	})
 	return nil

@@ -440,3 +440,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A lock that waited during a conflict read the conflict copy](waiting-lock-reads-conflict-copy.md)
 - Partly open: [A merge into a working copy on a mount replaced a colleague's save](merge-without-birth-times.md)
 - [A mapped write that was only in a conflict copy was confirmed](mapped-write-in-conflict-copy-is-confirmed.md)
+- [An extension under a lock did not reach the holder's other descriptor](extension-misses-other-inode.md)

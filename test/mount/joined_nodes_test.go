@@ -66,3 +66,48 @@ func testFailedJournalKeepsDatabase(t *testing.T, f *fixture) {
 	f.RequireFile("database", []byte("old"))
 	require.Contains(t, f.first.readUnsavedFiles(), "new")
 }
+
+// testExtensionReachesOtherInode uses calls that do not ask for the size.
+func testExtensionReachesOtherInode(t *testing.T, f *fixture) {
+	for name, extendFile := range map[string]func(*os.File) error{
+		"truncated": func(file *os.File) error { return file.Truncate(6) },
+		"written":   func(file *os.File) error { _, err := file.WriteAt([]byte("\x00\x00"), 4); return err },
+		"allocated": func(file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 4, 2) },
+	} {
+		f.PutFile(name, []byte("0000"))
+		earlier := f.first.openFile(name, os.O_RDWR)
+		mapping := mapFile(t, earlier, 6)
+		f.second.writeFile(name, "1000")
+		later := f.first.openFile(name, os.O_RDWR)
+		require.NoError(t, lockFile(earlier, unix.LOCK_EX))
+		require.NoError(t, extendFile(later))
+		copy(mapping[4:], "MM")
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		f.RequireFile(name, []byte("1000MM"))
+
+		writeTextAt(t, earlier, "WW", 6)
+		readCount, err := unix.Sendfile(int(openFIFO(t).Fd()), int(later.Fd()), new(int64), 100)
+		require.NoError(t, err)
+		require.Equal(t, len("1000MMWW"), readCount)
+		require.NoError(t, lockFile(earlier, unix.LOCK_UN))
+		f.RequireFile(name, []byte("1000MMWW"))
+	}
+}
+
+// testLockGivesSizeToJoinedInode extends the later inode by a cached write, which cannot wait for the earlier one.
+func testLockGivesSizeToJoinedInode(t *testing.T, f *fixture) {
+	requirePrograms(t, "python3")
+	f.PutFile("file", []byte("0000"))
+	earlier := f.first.openFile("file", os.O_RDWR)
+	mapping := mapFile(t, earlier, 6)
+	f.second.writeFile("file", "1000")
+	runInChild := f.first.mapInChild("file")
+	f.first.openFile("file", os.O_RDWR)
+	require.NoError(t, lockFile(earlier, unix.LOCK_EX))
+	require.NoError(t, lockFile(earlier, unix.LOCK_UN))
+	runInChild("fcntl.flock(descriptor, fcntl.LOCK_EX); os.pwrite(descriptor, b'WW', 4); fcntl.flock(descriptor, fcntl.LOCK_UN)")
+	require.NoError(t, lockFile(earlier, unix.LOCK_EX))
+	copy(mapping[4:], "MM")
+	require.NoError(t, lockFile(earlier, unix.LOCK_UN))
+	f.RequireFile("file", []byte("1000MM"))
+}

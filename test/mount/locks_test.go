@@ -38,8 +38,10 @@ func TestLocks(t *testing.T) {
 		"ConcurrentReleasesSaveMapping": testConcurrentReleasesSaveMapping, "UnlocksKeepTruncatedSize": testUnlocksKeepTruncatedSize,
 		"LateCreationKeepsLockedVersion": testLateCreationKeepsLockedVersion, "LateCreationKeepsContent": testLateCreationKeepsContent,
 		"UncertainCreationIsNoConflict": testUncertainCreationIsNoConflict, "DroppedCreationGetsNoLock": testDroppedCreationGetsNoLock,
-		"WaiterReadsNoConflictCopy": testWaiterReadsNoConflictCopy,
-		"EachMappingGetsConflict":   testEachMappingGetsConflict,
+		"WaiterReadsNoConflictCopy":  testWaiterReadsNoConflictCopy,
+		"EachMappingGetsConflict":    testEachMappingGetsConflict,
+		"ExtensionReachesOtherInode": testExtensionReachesOtherInode,
+		"LockGivesSizeToJoinedInode": testLockGivesSizeToJoinedInode,
 	})
 }
 
