@@ -10,13 +10,13 @@ The fault only makes a program close a new file without having locked it. An ear
 
 Two more mistakes had the same source:
 
-- If the holder had already saved, the release made an empty conflict copy. With last-writer-wins it would replace the content, although the program had neither truncated nor written.
+- If the holder had already saved, the release made an empty conflict copy. With last-writer-wins it emptied the file, without any fault, although the program had neither truncated nor written.
 - If a lock had stored the empty file with an unknown outcome, the content that the program had written conflicted with that, its own file.
 
 **Fix.** A creation that finds its name taken stores no content. If both files are empty, it becomes the stored one. If the open had no `O_TRUNC` and nothing was written, it also leaves a file with content as it is, and changes only the attributes that the program has set. A later write through that descriptor still conflicts.
 An empty file with the node's own ID is its base.
 
 **Tests.** `testLateCreationKeepsLockedVersion`, `testLateCreationKeepsContent` and `testUncertainCreationIsNoConflict`.
-Three mounts also created and locked 200 names at random times, while 4 nodes were paused or killed in 10 rounds. One run before the fix had 13 `ESTALE` and 16 conflict copies in 600 operations, and one run after it had none.
+Three mounts also created and locked 200 names at random times, while 4 nodes were paused or killed in 10 rounds. One run before the fix had 13 `ESTALE` and 16 conflict copies in 600 operations, and one run after it had none. `TestMountsKeepSavesUnderFaults` then passed 35 of 35 runs, 9 of them with the race detector.
 
 **Cost.** One more quorum read when the first save of a file finds its name taken. The truncation of a stored, empty file is still a save, so one without the lock conflicts with the holder's write.
