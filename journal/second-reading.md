@@ -65,7 +65,7 @@ A third model read these. The omitted files only gained cases, followed a signat
 | `testVim` | A listing replaces `cat` | Stricter: `cat` hid the bug |
 | `TestDamagedTentativeFragmentStallsNoHandover` | It replaces an expected failure | Stricter: two cases, and the content with four nodes down |
 | The simulator's conflicts, and the conflict model's disks | No excuse for two old disks, and two instead of one | Stricter |
-| `TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds` | Rounds of 1.5 s instead of 2 s | It now [fails for the cause that it names](bugs/read-beside-slow-rounds.md). No test has the read's own limit at 2 s |
+| `TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds` | Rounds of 1.5 s instead of 2 s | It now [fails for the cause that it names](bugs/read-beside-slow-rounds.md). A test of the read's own limit at 2 s was added later |
 | The scripts of ffmpeg behind nginx, and of full members | A fixed delay instead of a race, and smaller files | Expected failures with the same check, which now show dependably |
 
 ### The revert 6a238602, and a26a2b11

@@ -8,7 +8,7 @@ Found by an independent test of the mount, by a model.
 
 **Fix.** A mapped write counts for the holder of an exclusive lock on the file, if it has the file open for reading and writing. Without one, each such handle must have had the stored version. The locks of all of them fence the write (internal/mount/mapped_writes.go).
 
-**Left.** A process that changes a mapping without a lock, while another one on its mount holds an exclusive one, still counts as that holder. No request names the writer of a page.
+**Left.** A process that changes a mapping without a lock, while another one on its mount holds an exclusive one, still counts as that holder (`testKnownBugOutdatedMappedWriteCountsForTheLockHolder`). No request names the writer of a page.
 
 **Test.** `TestLocks/MappedWriteBesideIdleMapping`, which failed before.
 

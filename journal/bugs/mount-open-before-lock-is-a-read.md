@@ -10,7 +10,7 @@ Found by an independent test of the mount, by a model.
 
 The first version missed that no read of an empty file reaches the mount, and so lost a save (`mount_lock_forgets_read_of_empty_file`, `ReadOfEmptyFileBeforeLock`).
 
-**Left.** If the file is empty or cached at its first `flock` on a mount, or at a wait for `fcntl`, the open still counts. Taking it for unread would let a program that has read before its lock replace a save.
+**Left.** If the file is empty or cached at its first `flock` on a mount, or at a wait for `fcntl`, the open still counts (`testKnownBugOpenOfAnEmptyFileBeforeItsLockIsARead`). Taking it for unread would let a program that has read before its lock replace a save.
 
 **Test.** `TestConflicts/OpenBeforeLockIsNoRead`, which failed before.
 

@@ -14,7 +14,7 @@ At first that base could also permit a save, so that a reload needed no conflict
 
 The first version also gave a base to `perl -pi`, which closes its input after its own rename. Later processes with that owner then conflicted (`mount_hidden_in_place_edit_gets_false_conflict`, `HiddenProcessClosesAfterRename`).
 
-**Left.** A removal names no owner. So an outdated editor that begins its save with one passes if its user has read the file after a reported conflict or under a later lock, or has saved it.
+**Left.** A removal names no owner. So an outdated editor that begins its save with one passes if its user has read the file after a reported conflict or under a later lock, or has saved it (`testKnownBugHiddenEditorThatDeletesFirstReplacesASave`).
 
 **Test.** `TestPrivilegedSetups`: `HiddenViewerAdvancesNoEditor`, `HiddenProcessSavesAfterReload` and `HiddenProcessesSaveUnderLock` failed before.
 

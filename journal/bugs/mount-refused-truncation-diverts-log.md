@@ -8,7 +8,7 @@ Found by an independent test of the mount, by a model.
 
 **Fix.** An overwrite that is certain to conflict moves to [a branch](mount-second-user-is-refused.md) if another process has the file open with `O_APPEND`.
 
-**Left.** If the colleague's change falls between the truncation and its close, the appends still follow into the copy, and the appender's close reports that. A branch for each truncation would publish `echo x >>log` before an earlier `: >log`.
+**Left.** If the colleague's change falls between the truncation and its close, the appends still follow into the copy, and the appender's close reports that (`testKnownBugOverlappedTruncationDivertsAppends`). A branch for each truncation would publish `echo x >>log` before an earlier `: >log`.
 
 **Test.** `TestConflicts/RefusedTruncationOfLog`, which failed before.
 

@@ -18,7 +18,7 @@ The first removal or rename in such a directory always checks, because the kerne
 | Store a marker at each `chdir` or `opendir` | `ls` would change the allocation, and S3 could no longer remove the directory by deleting its files |
 | Query the last deletion of the marker | It needs a new format, and the CLI's rename stores no marker |
 
-**Left.** The creation of a name does not check, so it may go into the new directory. It replaces nothing there. If the search gives up, reads and saves may reach the new directory too.
+**Left.** The creation of a name does not check, so it may go into the new directory (`testKnownBugCreationFollowsTheNameOfAnUnmarkedDirectory`). It replaces nothing there. If the search gives up, reads and saves may reach the new directory too.
 
 **Test.** `TestFiles/RefilledUnmarkedDirectory` failed before. `UnmarkedDirectoryOutlivesItsFiles` and `UnmarkedDirectoryWithoutHistory` guard against false alarms.
 

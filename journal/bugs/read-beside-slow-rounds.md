@@ -34,5 +34,5 @@ The times are virtual, and of a draft whose delay differed by up to 0.2 s.
 | 1.5 s | Fails after 13 s | 13 s | 13 s |
 | 2 s | Fails after 14 s | The same | The same |
 
-So at 2 s the read's own limit of 14 s ends it, and the test now uses 1.5 s. The attempt was dropped, because that age also grows while the quorum is lost, or the member is idle.
+So at 2 s the read's own limit of 14 s ends it (`TestKnownBugReadTimesOutDuringItsRecoveryWithRoundsOfTwoSeconds`), and the test of the preemptions now uses 1.5 s. The attempt was dropped, because that age also grows while the quorum is lost, or the member is idle.
 It then postpones a rollback by up to 39 s, although one is promised within 10 s of the quorum's return, and `TestTailDigestIsConstantWhileRollbacksFail` failed. A member would need a measured round trip, which the transport does not report above its hedge delay.

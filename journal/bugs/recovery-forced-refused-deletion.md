@@ -33,9 +33,10 @@ Letting 64 changes precede that decision was tried first, and the script still f
 That decision may lack the reply of a full member, so it also ends the earlier reports of the members that have not accepted it. Both rules only delay messages.
 The script now passes with keys of 1,000 bytes (4 of 4 runs) and of 100 bytes (1 of 1). With 240 bytes, the settings can be changed, but a later `rm` of one file gets "no space" (2 of 2), also without the idle ballot (1 of 1).
 Presumably the deletions that fit have used the log's headroom, which was not checked. That is the [refusal below](#why-a-large-deletion-can-still-be-refused), for a small deletion.
+`node_deletions_exhaust_headroom_of_full_members` shows it without a burst: on filesystems of 64 MiB, a deletion got 507 after 74 to 131 others (20 of 20 runs).
 The tests are in `internal/replication/coordinator/low_space_test.go`, with the mutants `idle-term-judges-each-operation-alone` and `space-report-outlasts-a-pause`.
 
-**Limits.** The first operation after a pause goes to all members if it has up to 64 changes, whatever their size, and so do saves with inline data. The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled within the last second.
+**Limits.** The first operation after a pause goes to all members if it has up to 64 changes, whatever their size, and so do [saves with inline data](open-idle-save-blocks-full-members.md). The coordinator learns of low space from replies. It sends the batch to all at once if the disks have filled within the last second.
 If some low members accept the batch and others refuse it, the outcome is unknown, and a recovery keeps it if six have it.
 
 ## Why a large deletion can still be refused

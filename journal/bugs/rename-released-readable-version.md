@@ -55,7 +55,7 @@ It costs one rewrite of each pinned file that is renamed. With three members dow
 
 **What remains.** Except for the last, these need a rename from before cluster version 4.
 
-- A member that still runs the format 3 release prunes by that release's rule. That has no test, because the tests of pruning run only this release. No change of this release can reach that member.
+- A member that still runs the format 3 release prunes by that release's rule. `prune_format_3_member_releases_renamed_files_version` shows that, and needs that release's binary in `OSTRAKA_PREVIOUS_BINARY`. No change of this release can reach that member.
 - A rename that expired in format 3 has left no record, so its source equals a deleted path: `TestKnownBugRenameThatExpiredInFormat3ProtectsNoPinnedVersion`.
   The stored keys are the same for both, so a fix would keep the pinned versions of all deleted files while any file lacks holders. Deleting a snapshot would then free no space beside full or absent members.
 - A batch of format 3 that writes and renames protects only the version that it replaced: `TestKnownBugFormat3BatchThatWritesAndRenamesKeepsOnlyTheReplacedVersion`. For earlier ones, each step of a prune would decode the later batch of every deleted path, which was rejected without a measurement.

@@ -12,4 +12,4 @@ Found by an independent test of the clients, by a model.
 
 **Cost.** None.
 
-**Limit.** If the last file was deleted locally too, `get -r --delete` leaves the directory, which the next `put -r` stores as an empty one.
+**Limit.** If the last file was deleted locally too, `get -r --delete` leaves the directory, which the next `put -r` stores as an empty one (`TestKnownBugUploadRestoresAnUnmarkedDirectoryThatBothSidesEmptied`).

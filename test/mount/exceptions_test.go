@@ -19,6 +19,12 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugOpenWithoutName": testKnownBugOpenFailsForAnOutdatedName,
 	"KnownBugLockBesideEdit":  testKnownBugFreeLockIsRefusedBesideAnOutdatedEdit,
 	"KnownBugSpareLocks":      testKnownBugFullCacheDiskLimitsLocks,
+
+	"KnownBugMappedWriter":      testKnownBugOutdatedMappedWriteCountsForTheLockHolder,
+	"KnownBugHiddenDeletion":    testKnownBugHiddenEditorThatDeletesFirstReplacesASave,
+	"KnownBugDivertedAppends":   testKnownBugOverlappedTruncationDivertsAppends,
+	"KnownBugOpenBeforeLock":    testKnownBugOpenOfAnEmptyFileBeforeItsLockIsARead,
+	"KnownBugUnmarkedDirectory": testKnownBugCreationFollowsTheNameOfAnUnmarkedDirectory,
 }
 
 func testKnownBugSuccessorOfARenamedDirectoryHasUnequalInodes(t *testing.T, f *fixture) {

@@ -82,3 +82,18 @@ func TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds(t *testing.T)
 	require.ErrorIs(t, err, wire.ErrUnavailable, "the bug no longer shows")
 	t.Skip("known bug: with rounds of 1.5 s, the members' recoveries of a dead writer's batch preempt each other, and a read of it fails")
 }
+
+// Only the reader recovers, so nothing preempts it. See journal/bugs/read-beside-slow-rounds.md.
+func TestKnownBugReadTimesOutDuringItsRecoveryWithRoundsOfTwoSeconds(t *testing.T) {
+	for roundTime, expectedErr := range map[time.Duration]error{1500 * time.Millisecond: nil, 2 * time.Second: wire.ErrUnavailable} {
+		c, writer := startSlowCluster(t, roundTime, 1, 2, 3)
+		c.DropRequest = func(sender *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
+			return request.GetKind() == wire.KindPrepare && sender.ID != 0
+		}
+		startWrites(t, c, writer)
+		writer.Kill()
+		_, err := readFile(t, c, writer.Allocation)
+		require.ErrorIs(t, err, expectedErr, "roundTime=%v", roundTime)
+	}
+	t.Skip("known bug: with rounds of 2 s, a read of a dead writer's file times out before its own recovery ends")
+}
