@@ -160,6 +160,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-format-3-core](independent-test-format-3-core.md) | A recorded check of the format 3 release, and an attempt to break its core | Record |
 | [independent-test-mappings](independent-test-mappings.md) | An attempt to break mappings under locks, and the markers of working copies | Record |
 | [independent-test-lost-files](independent-test-lost-files.md) | An attempt to break upgrades, the operator's procedures and the handling of lost files | Record |
+| [independent-test-full-members](independent-test-full-members.md) | A recorded check, and an attempt to break pruning, full members and the conflict rule | Record |
 
 ## Measurements
 
