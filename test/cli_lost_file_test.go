@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -21,24 +23,31 @@ type lostTree struct {
 func TestCommandsOnLostFiles(t *testing.T) {
 	t.Parallel()
 	c, directory, nodes := clustertest.Start(t, clustertest.Options{Controllers: 1}), t.TempDir(), listNodeNames(10)
-	for _, name := range []string{"touched", "moved", "unchanged"} {
+	for _, name := range []string{"touched", "moved", "unchanged", "atomic"} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), makeContent(name, stagedSize), 0o600))
 	}
 	c.MustRun("allocation", "create", "film")
 	c.WaitHealthy()
 	c.Kill(nodes[:3]...)
 	c.MustRun("put", "-r", directory, "film")
+	// Only a download can compare this file, which has no digest.
+	allocation, half := c.NewClient().Allocation("film"), makeContent("appended", stagedSize)
+	_, err := allocation.PutBytes(t.Context(), "appended", half, client.PutOptions{})
+	require.NoError(t, err)
+	_, err = allocation.Append(t.Context(), "appended", bytes.NewReader(half), client.Condition{})
+	require.NoError(t, err)
 	c.MustRun("snapshot", "create", "film", "delivery")
 	c.Wipe(nodes[3:5]...)
 	c.Start(nodes[:5]...)
-	waitUntilTrue(t, "the status names the lost files", func() bool { return getClusterStatus(c).LostFiles == 3 })
+	waitUntilTrue(t, "the status names the lost files", func() bool { return getClusterStatus(c).LostFiles == 5 })
 	waitUntilTrue(t, "a write succeeds", func() bool { return c.RunWithInput("probe", "put", "-", "film/probe").ExitCode == 0 })
 	c.MustRun("rm", "film/probe")
 	runSubtest := func(name string, test func(lostTree)) {
 		t.Run(name, func(t *testing.T) { test(lostTree{t, c.ForSubtest(t), directory}) })
 	}
 	runSubtest("upload", testUploadSendsTheContentOfALostSource)
-	runSubtest("forced", testKnownBugForcedUploadSkipsALostFile)
+	runSubtest("atomic", testKnownBugAtomicUploadFailsForATouchedLostFile)
+	runSubtest("forced", testForcedUploadWithChecksumStoresLostFiles)
 	runSubtest("preview", testKnownBugDryRunOfARestoreIgnoresLostContent)
 }
 
@@ -52,9 +61,22 @@ func testUploadSendsTheContentOfALostSource(l lostTree) {
 	requireExitCode(l.T, exitNotFound, l.cluster.Run("stat", "film/moved"))
 }
 
-func testKnownBugForcedUploadSkipsALostFile(l lostTree) {
-	l.cluster.MustRun("put", "-r", "--force", "--checksum", l.directory, "film")
-	requireExitCode(l.T, exitUnavailable, l.cluster.Run("get", "film/unchanged", "-"))
+func testKnownBugAtomicUploadFailsForATouchedLostFile(l lostTree) {
+	require.NoError(l, os.Chtimes(filepath.Join(l.directory, "atomic"), time.Time{}, time.Now().Add(time.Hour)))
+	requireExitCode(l.T, exitUnavailable, l.cluster.Run("put", "-r", "--atomic", l.directory, "film"))
+}
+
+func testForcedUploadWithChecksumStoresLostFiles(l lostTree) {
+	appended := bytes.Repeat(makeContent("appended", stagedSize), 2)
+	require.NoError(l, os.WriteFile(filepath.Join(l.directory, "appended"), appended, 0o600))
+	for _, expectedCount := range []int{3, 0} {
+		var summary struct{ Files int }
+		l.cluster.MustRunJSON(&summary, "put", "-r", "--force", "--checksum", "--atomic", l.directory, "film")
+		require.Equal(l, expectedCount, summary.Files)
+	}
+	requireFiles(l.T, l.cluster, "film", map[string][]byte{
+		"unchanged": makeContent("unchanged", stagedSize), "atomic": makeContent("atomic", stagedSize), "appended": appended,
+	})
 }
 
 func testKnownBugDryRunOfARestoreIgnoresLostContent(l lostTree) {

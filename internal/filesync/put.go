@@ -140,6 +140,9 @@ func (s putSession) putTree(ctx context.Context) error {
 func (s putSession) planUpload(ctx context.Context, scanned *scan.Result) ([]*plan.File, error) {
 	if !s.options.Condition.IfAbsent {
 		files, err := s.planFiles(ctx, scanned)
+		if err == nil && s.Policy.Force && s.options.Checksum { // Policy.Checksum can be set without the flag.
+			err = s.PlanUnreadableFiles(ctx, files)
+		}
 		if err == nil {
 			s.adoptFiles(files)
 			s.reportPlan(files)

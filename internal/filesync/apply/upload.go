@@ -138,7 +138,7 @@ func (u *Upload) writeFiles(ctx context.Context, files []*plan.File) error {
 func (u *Upload) putFile(ctx context.Context, file *plan.File) error {
 	write := u.uploadFile
 	// The copy of a small file takes longer than its upload: journal/working-copy-record.md.
-	if file.Source != nil && (file.Source != file || file.Local.Size > erasure.InlineLimit) {
+	if file.Source != nil && !file.IsStoredUnreadable && (file.Source != file || file.Local.Size > erasure.InlineLimit) {
 		write = u.copyOrUploadFile
 	}
 	ctx, target := u.prepareWrite(ctx, file)

@@ -108,6 +108,8 @@ type File struct {
 	Action Action
 	// ReplacedName is set by Policy.PlanTree if the file is at or below a name that changes its type.
 	ReplacedName string
+	// IsStoredUnreadable means that an upload must send the content, although the stored metadata describes the same.
+	IsStoredUnreadable bool
 	// Source is set by FindSources if an upload need not send the content: it is the file itself, or the one that it renames.
 	Source *File
 }

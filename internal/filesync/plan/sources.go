@@ -52,8 +52,17 @@ func FindSources(files []*File) {
 			if key := (sourceKey{f.Local.Size, path.Ext(f.Name), f.Local.Digest}); len(deleted[key]) > 0 && f.mayRename(deleted[key][0]) {
 				f.Source, deleted[key] = deleted[key][0], deleted[key][1:]
 			}
-		} else if f.Action == Transfer && f.Type.IsRegular() && classifyStored(f) != edited && f.hasBaseDigest() {
+		} else if f.isOwnSource() {
 			f.Source = f
 		}
 	}
+}
+
+func (f *File) isOwnSource() bool {
+	return f.Action == Transfer && f.Type.IsRegular() && classifyStored(f) != edited && f.hasBaseDigest()
+}
+
+// KeepsStoredContent reports whether a planned upload sends no content for f, because its own path has the same.
+func (f *File) KeepsStoredContent() bool {
+	return (f.Action == Adopt && !f.Type.IsDir()) || f.isOwnSource()
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/hex"
+	"errors"
 	"io"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/filesync/plan"
@@ -42,8 +44,28 @@ func (p *Pair) CompareContents(ctx context.Context, files []*plan.File, policy p
 		if file.Comparison = plan.ContentDifferent; isEqual {
 			file.Comparison = plan.ContentEqual
 		}
+		if policy.IsUpload && policy.Force && isContentUnavailable(err) {
+			return nil // The upload replaces it.
+		}
 		return err
 	})
+}
+
+// PlanUnreadableFiles downloads the stored content that a forced upload would keep, and plans a transfer if that is unavailable.
+// Both sides have the same content then, so a passing fault costs only a version.
+func (p *Pair) PlanUnreadableFiles(ctx context.Context, files []*plan.File) error {
+	return readFiles(ctx, files, (*plan.File).KeepsStoredContent, func(ctx context.Context, file *plan.File) error {
+		_, err := p.computeStoredDigest(ctx, file.Stored)
+		if !isContentUnavailable(err) {
+			return err
+		}
+		file.Action, file.IsStoredUnreadable = plan.Transfer, true
+		return nil
+	})
+}
+
+func isContentUnavailable(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrOverloaded)
 }
 
 func readFiles(
