@@ -120,7 +120,8 @@ func (f *fileSystem) bypassOutdatedCache(h *fileHandle, out *fuse.OpenOut) {
 	if n.hasOutdatedSize && n.hasOutdatedPages {
 		f.server.InodeNotify(n.id, withoutPages, 0)
 	}
-	n.hasOutdatedSize = false
+	// Only an open for reading has checked the kernel's size, from which an append continues.
+	n.hasOutdatedSize = n.hasOutdatedSize && !h.isReadable
 	out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
 	if !h.isWritable && f.supportsDirectIO() {
 		h.hasDirectReads = true

@@ -59,7 +59,7 @@ type node struct {
 	isUnlinked bool
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.
 	hasOutdatedPages bool
-	// hasAdoptedVersion means that the node has ever taken another mount's version, and hasOutdatedSize that no open has followed.
+	// hasAdoptedVersion means that the node has ever taken another mount's version, and hasOutdatedSize that no reader has opened it since.
 	hasAdoptedVersion, hasOutdatedSize bool
 	kernelSize
 	// hasPages means that the kernel may have cached some of the content.

@@ -28,6 +28,7 @@ var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"RemovalOfCachedName": testRemovalOfCachedName, "ReusedSnapshotName": testReusedSnapshotName,
 	"RenameDeletesOnlyOtherType": testRenameDeletesOnlyOtherType, "CopyAfterRemoteAppend": testCopyAfterRemoteAppend,
 	"LockExpiresRemovedNames": testLockExpiresRemovedNames, "OpenBesideChangeOfMode": testOpenBesideChangeOfMode,
+	"CopyAfterAppendsOfTwoMounts": testCopyAfterAppendsOfTwoMounts,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -235,6 +236,25 @@ func testCopyAfterRemoteAppend(t *testing.T, f *fixture) {
 	_, err = unix.CopyFileRange(source, nil, int(target.Fd()), nil, 1<<20, 0)
 	require.NoError(t, cmp.Or(err, target.Close()))
 	f.RequireFile("copy", []byte("first,second"))
+}
+
+func testCopyAfterAppendsOfTwoMounts(t *testing.T, f *fixture) {
+	f.second.writeFile("log", "first,")
+	log := f.second.openFile("log", os.O_WRONLY|os.O_APPEND)
+	writeText(t, log, "second,")
+	f.first.listNames(".")
+	require.NoError(t, log.Close())
+	// os.OpenFile would ask for the size.
+	appender, err := unix.Open(f.first.getPath("log"), unix.O_WRONLY|unix.O_APPEND|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	_, err = unix.Write(appender, []byte("third"))
+	require.NoError(t, cmp.Or(err, unix.Close(appender)))
+	source, err := unix.Open(f.first.getPath("log"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(source)
+	readCount, err := unix.Sendfile(int(openFIFO(t).Fd()), source, nil, 100)
+	require.NoError(t, err)
+	require.Equal(t, len("first,second,third"), readCount)
 }
 
 func testLockExpiresRemovedNames(t *testing.T, f *fixture) {
