@@ -93,10 +93,11 @@ func (f *fileSystem) mayHaveRemainder(h *fileHandle, in *fuse.WriteIn) (isPossib
 	return isLikely || mayBeFull, !isLikely
 }
 
-// locateWrite returns the offset in e of a write. The caller holds the lock of n.
-func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, isAppend bool) int64 {
+// locateWrite returns the offset in e of a write. If needsInvalidation, the caller invalidates the pages of n before its reply.
+// The caller holds the lock of n.
+func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, isAppend bool) (offset int64, needsInvalidation bool) {
 	if e.split = nil; !isAppend {
-		return int64(in.Offset)
+		return int64(in.Offset), false
 	}
 	h := f.getHandle(in.Fh)
 	if isPossible, isUnlikely := f.mayHaveRemainder(h, in); isPossible {
@@ -106,9 +107,12 @@ func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, isAppend bo
 		}
 	}
 	if int64(in.Offset) != e.size {
-		go f.invalidatePages(n)
+		// A later invalidation could make the kernel discard the size that the holder asks for next. A cached write cannot wait for one.
+		if f.runLocked(func() { needsInvalidation = h.hasDirectWrites && h.hasWriteLock() }); !needsInvalidation {
+			go f.invalidatePages(n)
+		}
 	}
-	return e.size
+	return e.size, needsInvalidation
 }
 
 // findSplitWrite returns nil if the edit of n certainly ends with a whole write, or is no append.

@@ -34,14 +34,15 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 		if !change.isAppend {
 			change.offset, change.length = int64(in.Offset), int64(in.Size)
 		}
-		var hasRemainder bool
+		var hasRemainder, needsInvalidation bool
 		change.apply = func(ctx context.Context, e *edit) (err error) {
 			defer func() {
 				if err != nil {
 					h.appendCall = appendCall{}
 				}
 			}()
-			offset := f.locateWrite(h.node, e, in, change.isAppend)
+			var offset int64
+			offset, needsInvalidation = f.locateWrite(h.node, e, in, change.isAppend)
 			hasRemainder = change.isAppend && h.appendCall.remainingBytes > 0
 			if offset > history.MaxFileSize-int64(len(data)) {
 				return syscall.EFBIG
@@ -74,6 +75,9 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			return err
 		}
 		err := f.modifyFile(ctx, h, change)
+		if needsInvalidation {
+			f.runInvalidation(func() { f.invalidatePages(f.getHandleNode(h)) })
+		}
 		if !h.hasDirectWrites || change.writer == nil {
 			return err
 		}

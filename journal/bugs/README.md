@@ -443,3 +443,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A mapped write that was only in a conflict copy was confirmed](mapped-write-in-conflict-copy-is-confirmed.md)
 - [An extension under a lock did not reach the holder's other descriptor](extension-misses-other-inode.md)
 - [A copy ended early after appends on two mounts](copy-after-two-appends-is-short.md)
+- Partly open: [A locked append after a truncation reported an offset behind the earlier end](locked-append-counts-from-earlier-end.md)

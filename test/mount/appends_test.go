@@ -4,6 +4,7 @@ package mount
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 func testAppendNeverReplaces(t *testing.T, f *fixture) {
@@ -88,4 +90,24 @@ func testAppendOutlastsItsBase(t *testing.T, f *fixture) {
 	writeText(t, ours, "ours")
 	require.NoError(t, ours.Close())
 	f.RequireFile("log", []byte("start,theirs,ours"))
+}
+
+// appendAfterTruncation returns the offset from whence after a locked append of 3 bytes to a log that another mount has emptied.
+func appendAfterTruncation(t *testing.T, f *fixture, name string, whence int) int64 {
+	f.PutFile(name, []byte("0123456789"))
+	log := f.first.openFile(name, os.O_WRONLY|os.O_APPEND)
+	require.NoError(t, os.Truncate(f.second.getPath(name), 0))
+	require.NoError(t, lockFile(log, unix.LOCK_EX))
+	_, writeErr := log.WriteString("new")
+	offset, err := log.Seek(0, whence)
+	require.NoError(t, cmp.Or(writeErr, err, lockFile(log, unix.LOCK_UN)))
+	f.RequireFile(name, []byte("new"))
+	return offset
+}
+
+// testLockedAppendKeepsSize repeats a race between an invalidation and the reply with the size.
+func testLockedAppendKeepsSize(t *testing.T, f *fixture) {
+	for index := range 20 {
+		require.EqualValues(t, len("new"), appendAfterTruncation(t, f, fmt.Sprint("log-", index), io.SeekEnd))
+	}
 }

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"testing"
 
@@ -25,6 +26,8 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugDivertedAppends":   testKnownBugOverlappedTruncationDivertsAppends,
 	"KnownBugOpenBeforeLock":    testKnownBugOpenOfAnEmptyFileBeforeItsLockIsARead,
 	"KnownBugUnmarkedDirectory": testKnownBugCreationFollowsTheNameOfAnUnmarkedDirectory,
+
+	"KnownBugAppendPosition": testKnownBugPositionAfterAppendCountsFromEarlierEnd,
 }
 
 func testKnownBugSuccessorOfARenamedDirectoryHasUnequalInodes(t *testing.T, f *fixture) {
@@ -78,4 +81,9 @@ func testKnownBugFullCacheDiskLimitsLocks(t *testing.T, f *fixture) {
 		require.NoError(t, lockFile(m.openFile("file", os.O_RDONLY), unix.LOCK_SH))
 	}
 	require.ErrorIs(t, lockFile(m.openFile("file", os.O_RDONLY), unix.LOCK_SH), unix.ENOLCK, "the bug is fixed: remove the known issue")
+}
+
+func testKnownBugPositionAfterAppendCountsFromEarlierEnd(t *testing.T, f *fixture) {
+	position := appendAfterTruncation(t, f, "log", io.SeekCurrent)
+	require.EqualValues(t, len("0123456789new"), position, "the bug is fixed: remove the known issue")
 }

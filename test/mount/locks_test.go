@@ -42,6 +42,7 @@ func TestLocks(t *testing.T) {
 		"EachMappingGetsConflict":    testEachMappingGetsConflict,
 		"ExtensionReachesOtherInode": testExtensionReachesOtherInode,
 		"LockGivesSizeToJoinedInode": testLockGivesSizeToJoinedInode,
+		"LockedAppendKeepsSize":      testLockedAppendKeepsSize,
 	})
 }
 
