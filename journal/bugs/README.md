@@ -444,3 +444,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An extension under a lock did not reach the holder's other descriptor](extension-misses-other-inode.md)
 - [A copy ended early after appends on two mounts](copy-after-two-appends-is-short.md)
 - Partly open: [A locked append after a truncation reported an offset behind the earlier end](locked-append-counts-from-earlier-end.md)
+- Open: [A lock's holder misses its mapped write through its other descriptor](open-other-descriptor-misses-mapped-write.md)

@@ -28,6 +28,8 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugUnmarkedDirectory": testKnownBugCreationFollowsTheNameOfAnUnmarkedDirectory,
 
 	"KnownBugAppendPosition": testKnownBugPositionAfterAppendCountsFromEarlierEnd,
+
+	"KnownBugMappedWrite": testKnownBugOtherDescriptorMissesMappedWrite,
 }
 
 func testKnownBugSuccessorOfARenamedDirectoryHasUnequalInodes(t *testing.T, f *fixture) {
@@ -86,4 +88,19 @@ func testKnownBugFullCacheDiskLimitsLocks(t *testing.T, f *fixture) {
 func testKnownBugPositionAfterAppendCountsFromEarlierEnd(t *testing.T, f *fixture) {
 	position := appendAfterTruncation(t, f, "log", io.SeekCurrent)
 	require.EqualValues(t, len("0123456789new"), position, "the bug is fixed: remove the known issue")
+}
+
+// The kernel may write the page at any time, so only a skip reports the result.
+func testKnownBugOtherDescriptorMissesMappedWrite(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("0"))
+	earlier := f.first.openFile("file", os.O_RDWR)
+	f.second.writeFile("file", "1")
+	later := f.first.openFile("file", os.O_RDWR)
+	require.NoError(t, lockFile(earlier, unix.LOCK_EX))
+	mapping := mapFile(t, earlier, 1)
+	mapping[0] = '2'
+	content := readStart(later)
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(t, "2", readStart(later))
+	t.Skipf("expected failure: the mapping has 2, and the other descriptor reads %s", content)
 }
