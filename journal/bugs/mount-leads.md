@@ -18,5 +18,5 @@ The authors and testers of earlier fixes, all models, had reported these without
 | A read in progress sees two versions if a local append follows a remote overwrite | Not run; by reading it does, as the manual says that appends change an open file. Keeping the old version would stop `tail -f` at a truncated log |
 | An editor's unrelated second read advances its base | Not run; it is the rule. No request tells that read from a reload |
 
-**Seed 21 of the model test** failed in 1 of 4 runs, both before and after the fix of [the refused rename](mount-refused-rename-stores-marker.md). CI runs seeds 0 to 3.
+**Seed 21 of the model test** failed in 1 of 4 runs, both before and after the fix of [the refused rename](mount-refused-rename-stores-marker.md). Seed 58 has failed in the same way. CI runs seeds 0 to 3.
 Two renames of one unchanged file are refused, and the model expects a conflict copy for each. By reading, the mount makes only one while it keeps that file's node (`copiedStamp`). A refused rename keeps its source, so that loses nothing. The model is unchanged.
