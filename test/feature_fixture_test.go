@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	featureFixtureReleases    = []string{"format-3"}
+	featureFixtureReleases    = []string{"format-3", "0.2.0"}
 	featureFixtureLockedUntil = time.Date(2120, time.January, 1, 0, 0, 0, 0, time.UTC)
 )
 

@@ -29,7 +29,7 @@ const (
 	fixtureRetention = 100 * 365 * 24 * time.Hour
 )
 
-var fixtureReleases = []string{"0.1.0", "format-2", "format-2-fixes", "format-3"}
+var fixtureReleases = []string{"0.1.0", "format-2", "format-2-fixes", "format-3", "0.2.0"}
 
 var fixtureAttributes = map[string]string{"content-type": "text/plain", "x-amz-meta-owner": "Zoë"}
 

@@ -13,7 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-const format3Build = `{"release":"0.2.0-old","min_wire_version":3,"max_wire_version":3}`
+const format3Build = `{"release":"0.1.9","min_wire_version":3,"max_wire_version":3}`
 
 // loseClusterVersion stops all nodes at wire.MaxVersion, and empties the controller.
 // confirm sends the request that precedes the opening of the first node's store, as format3Build.

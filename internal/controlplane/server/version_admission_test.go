@@ -21,7 +21,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-const earlierBuild = `{"release":"0.2.0-old","min_wire_version":2,"max_wire_version":2}`
+const earlierBuild = `{"release":"0.1.9","min_wire_version":2,"max_wire_version":2}`
 
 // callAsEarlierRelease returns the refusal of a request from earlierBuild.
 func callAsEarlierRelease(t *testing.T, config *tls.Config, method, url string, body any) *api.Error {
@@ -62,7 +62,7 @@ func TestEarlierReleaseIsRefusedAndShownInTheStatus(t *testing.T) {
 		callAsEarlierRelease(t, controller.NewControllerClientConfig(), http.MethodGet, "https://"+peerAddress+etcdmember.PositionsPath, nil),
 	} {
 		require.Equal(t, api.ErrIncompatible, refusal.Code)
-		require.Contains(t, refusal.Message, "release 0.2.0-old (wire version 2)")
+		require.Contains(t, refusal.Message, "release 0.1.9 (wire version 2)")
 		require.Contains(t, refusal.Message, wire.Release)
 	}
 
@@ -102,7 +102,7 @@ func TestRefusalByAnEarlierControllerIsReported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	address, directory := c.startEarlierRelease(t), t.TempDir()
-	expected := "the controller that it has called is release 0.2.0-old (wire version 2)"
+	expected := "the controller that it has called is release 0.1.9 (wire version 2)"
 
 	_, err := api.Connect(t.Context(), c.newKeyConfig(c.secrets.AdminKey, address))
 	require.ErrorIs(t, err, api.ErrIncompatible)

@@ -15,7 +15,7 @@ const (
 )
 
 // Release is that of the first entry of CHANGELOG.md, or ends with "-dev" while that entry is "Unreleased".
-const Release = "0.2.0-dev"
+const Release = "0.2.0"
 
 // GetBuild returns what this process reports of its software.
 func GetBuild() cluster.Build {
