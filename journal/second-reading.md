@@ -107,6 +107,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A repeated `put -r` restores a directory | [None was tried](bugs/repeated-put-restored-directory.md) | Fixed since: the creation of a directory has an intent |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
 | A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. Sound for the directory since an attempt: a marker that was stored at the collision helped in one order of lookups out of three |
+| A creation in the successor of a directory without a marker | [It replaces nothing](bugs/mount-unmarked-working-directory-follows-name.md), and no fix was tried | **Fixed since,** by the model that gave this verdict |
 | A refused rename stores a marker | [None](promise-review.md#exceptions) | **Fixed since.** [The marker and the rename are one operation](bugs/mount-refused-rename-stores-marker.md) |
 | The status names no file after a search of 2 s | [A search reads all files](bugs/status-search-timed-out.md) | Fixed from the end of the first search, which continues in the background. **Fix left** before that: a finding could say that it runs |
 

@@ -91,6 +91,7 @@ func (f *fileSystem) keepDirectory(ctx context.Context, directory, child *node) 
 	return nil
 }
 
+// checkNewName also returns errOutdatedNode if parent lacks a marker, and another directory has its path.
 func (f *fileSystem) checkNewName(ctx context.Context, parent *node, name string) error {
 	if err := parent.volume.checkWriteGrant(ctx); err != nil {
 		return err
@@ -98,9 +99,11 @@ func (f *fileSystem) checkNewName(ctx context.Context, parent *node, name string
 	if strings.HasSuffix(name, posixattr.LinkSuffix) {
 		return syscall.EINVAL
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return checkName(parent.getPath(), name, len(posixattr.LinkSuffix))
+	var err error
+	if f.runLocked(func() { err = checkName(parent.getPath(), name, len(posixattr.LinkSuffix)) }); err != nil {
+		return err
+	}
+	return f.checkUnmarkedDirectories(ctx, parent, currentVersion, true)
 }
 
 // commitNewEntry stores created with data, or returns EEXIST.

@@ -28,22 +28,28 @@ const (
 var errLongHistory = errors.New("the history is too long to search")
 
 // confirmUnmarkedDirectories is confirmDirectory for those directories that identify directory, and were found without a marker.
-// It precedes each use of a stored name in directory. Only the creation of a name, which replaces nothing, does without it.
+// It precedes each use of a stored name in directory.
 func (f *fileSystem) confirmUnmarkedDirectories(ctx context.Context, directory *node, minVersion uint64) error {
+	return f.checkUnmarkedDirectories(ctx, directory, minVersion, false)
+}
+
+// checkUnmarkedDirectories with isCreation accepts a directory in which this mount knows a file. A save that was open during
+// the rename restores the directory, and the later creations of its program must continue there.
+func (f *fileSystem) checkUnmarkedDirectories(ctx context.Context, directory *node, minVersion uint64, isCreation bool) error {
 	var checks errgroup.Group
 	f.runLocked(func() {
 		for _, n := range directory.listIdentifyingDirectories() {
 			if n.isRenamedAway {
 				checks.Go(func() error { return errOutdatedNode })
 			} else if n.unmarkedVersion != 0 && n.unmarkedVersion < minVersion && !n.volume.isSnapshot() {
-				checks.Go(func() error { return f.confirmUnmarkedDirectory(ctx, n) })
+				checks.Go(func() error { return f.confirmUnmarkedDirectory(ctx, n, isCreation) })
 			}
 		}
 	})
 	return checks.Wait()
 }
 
-func (f *fileSystem) confirmUnmarkedDirectory(ctx context.Context, n *node) error {
+func (f *fileSystem) confirmUnmarkedDirectory(ctx context.Context, n *node, isCreation bool) error {
 	search := renameSearch{volume: n.volume}
 	if err := n.volume.pathLock.Acquire(ctx, sharedWeight); err != nil {
 		return err
@@ -63,14 +69,18 @@ func (f *fileSystem) confirmUnmarkedDirectory(ctx context.Context, n *node) erro
 	if err != nil || len(current.Entries) == 0 {
 		return err
 	}
+	isKnown := func(listed history.Entry) bool {
+		return n.hasDescendant(listed.Path[len(search.path):], listed.File.ID)
+	}
+	var isAccepted bool
+	if f.runLocked(func() { isAccepted = isCreation && slices.ContainsFunc(current.Entries, isKnown) }); isAccepted {
+		return nil
+	}
 	isRenamed, err := search.findRename(ctx, current)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// Without the history, only a file that this mount knows can show that the directory has stayed.
 	if errors.Is(err, engine.ErrVersionPruned) || errors.Is(err, engine.ErrPermission) || errors.Is(err, errLongHistory) {
-		isKnown := func(listed history.Entry) bool {
-			return n.hasDescendant(listed.Path[len(search.path):], listed.File.ID)
-		}
 		n.mayBeRenamedAway, err = n.mayBeRenamedAway || !slices.ContainsFunc(current.Entries, isKnown), nil
 	}
 	switch {

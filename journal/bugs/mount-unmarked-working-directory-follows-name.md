@@ -18,8 +18,11 @@ The first removal or rename in such a directory always checks, because the kerne
 | Store a marker at each `chdir` or `opendir` | `ls` would change the allocation, and S3 could no longer remove the directory by deleting its files |
 | Query the last deletion of the marker | It needs a new format, and the CLI's rename stores no marker |
 
-**Left.** The creation of a name does not check, so it may go into the new directory (`testKnownBugCreationFollowsTheNameOfAnUnmarkedDirectory`). It replaces nothing there. If the search gives up, reads and saves may reach the new directory too.
+At first, the creation of a name did not check, and went into the new directory. Now `open` with `O_CREAT`, `mkdir`, `symlink` and the target of a rename do (`CreationInRefilledDirectory`, which failed before).
+With the plain check, a job got `ESTALE` for its next file once its own open save had restored a renamed directory (`CreationAfterOwnRestoration`). So a creation accepts a directory if the mount knows one of the listed files.
+
+**Left.** If the search gives up, reads, saves and creations may reach the new directory. So may a creation that overlaps the rename, or follows such a save. It replaces nothing there.
 
 **Test.** `TestFiles/RefilledUnmarkedDirectory` failed before. `UnmarkedDirectoryOutlivesItsFiles` and `UnmarkedDirectoryWithoutHistory` guard against false alarms.
 
-**Cost.** One listing for each unmarked directory of a path, at an `opendir` or at the lookup of a newer file, if the allocation has changed. `rm` in a working directory can get a false `ESTALE` if the search gives up.
+**Cost.** One listing for each unmarked directory of a path, at an `opendir` or at the lookup of a newer file, if the allocation has changed, and at each creation. `rm` in a working directory can get a false `ESTALE` if the search gives up.

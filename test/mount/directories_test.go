@@ -25,6 +25,8 @@ var directoryTests = map[string]func(*testing.T, *fixture){
 	"ReturnedDirectory": testReturnedDirectory, "DirectoryReturnsByName": testDirectoryReturnsByName,
 	"RefilledUnmarkedDirectory": testRefilledUnmarkedDirectory, "UnmarkedDirectoryOutlivesItsFiles": testUnmarkedDirectoryOutlivesItsFiles,
 	"UnmarkedDirectoryWithoutHistory": testUnmarkedDirectoryWithoutHistory,
+	"CreationInRefilledDirectory":     testCreationInRefilledDirectory,
+	"CreationAfterOwnRestoration":     testCreationAfterOwnRestoration,
 	"TimeOfLargeDirectory":            testTimeOfLargeDirectory,
 	"DirectoryTimeFollowsOtherMount":  testDirectoryTimeFollowsOtherMount,
 	"RefusedRenameStoresNoMarker":     testRefusedRenameStoresNoMarker, "RenameStoresMarkers": testRenameStoresMarkers,

@@ -21,11 +21,10 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugLockBesideEdit":  testKnownBugFreeLockIsRefusedBesideAnOutdatedEdit,
 	"KnownBugSpareLocks":      testKnownBugFullCacheDiskLimitsLocks,
 
-	"KnownBugMappedWriter":      testKnownBugOutdatedMappedWriteCountsForTheLockHolder,
-	"KnownBugHiddenDeletion":    testKnownBugHiddenEditorThatDeletesFirstReplacesASave,
-	"KnownBugDivertedAppends":   testKnownBugOverlappedTruncationDivertsAppends,
-	"KnownBugOpenBeforeLock":    testKnownBugOpenOfAnEmptyFileBeforeItsLockIsARead,
-	"KnownBugUnmarkedDirectory": testKnownBugCreationFollowsTheNameOfAnUnmarkedDirectory,
+	"KnownBugMappedWriter":    testKnownBugOutdatedMappedWriteCountsForTheLockHolder,
+	"KnownBugHiddenDeletion":  testKnownBugHiddenEditorThatDeletesFirstReplacesASave,
+	"KnownBugDivertedAppends": testKnownBugOverlappedTruncationDivertsAppends,
+	"KnownBugOpenBeforeLock":  testKnownBugOpenOfAnEmptyFileBeforeItsLockIsARead,
 
 	"KnownBugAppendPosition": testKnownBugPositionAfterAppendCountsFromEarlierEnd,
 

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/picoleta/ostraka/client"
 )
 
 const fixedBugMessage = "the bug is fixed: remove the known issue"
@@ -64,15 +62,4 @@ func testKnownBugOpenOfAnEmptyFileBeforeItsLockIsARead(t *testing.T, f *fixture)
 	f.second.writeFile("status", "theirs")
 	require.NoError(t, lockFile(waiter, unix.LOCK_EX))
 	require.ErrorIs(t, replaceContent(waiter, "ours"), unix.ESTALE, fixedBugMessage)
-}
-
-// See journal/bugs/mount-unmarked-working-directory-follows-name.md.
-func testKnownBugCreationFollowsTheNameOfAnUnmarkedDirectory(t *testing.T, f *fixture) {
-	f.PutFile("render/frame", nil)
-	directory := f.first.openDirectory("render")
-	_, err := f.RenamePrefix(t.Context(), "render/", "render.old/", client.RenamePrefixOptions{})
-	require.NoError(t, err)
-	f.PutFile("render/frame", nil)
-	require.NoError(t, openAndClose(directory, "notes", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL), fixedBugMessage)
-	f.RequireFile("render/notes", nil)
 }

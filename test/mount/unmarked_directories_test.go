@@ -48,6 +48,50 @@ func testRefilledUnmarkedDirectory(t *testing.T, f *fixture) {
 	}
 }
 
+func testCreationInRefilledDirectory(t *testing.T, f *fixture) {
+	for name, create := range map[string]func(directory int, path string) error{
+		"exclusive": func(directory int, path string) error {
+			return openAndClose(directory, path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+		},
+		"open": func(directory int, path string) error {
+			return openAndClose(directory, path, unix.O_WRONLY|unix.O_CREAT)
+		},
+		"mkdir":   func(directory int, path string) error { return unix.Mkdirat(directory, path, 0o755) },
+		"symlink": func(directory int, path string) error { return unix.Symlinkat("frame", directory, path) },
+		"rename": func(directory int, path string) error {
+			f.first.writeFile("source", "moved")
+			return unix.Renameat(unix.AT_FDCWD, f.first.getPath("source"), directory, path)
+		},
+	} {
+		refill := func(path string) (directory int) {
+			f.PutFile(path+"/frame", nil)
+			directory = f.first.openDirectory(path)
+			_, err := f.RenamePrefix(t.Context(), path+"/", path+".old/", client.RenamePrefixOptions{})
+			require.NoError(t, err)
+			f.PutFile(path+"/frame", nil)
+			return directory
+		}
+		require.ErrorIs(t, create(refill(name), "notes"), syscall.ESTALE, name)
+		require.Equal(t, []string{"frame"}, f.second.listNames(name))
+
+		// The kernel has cached the first directory, and repeats a call by path.
+		refill(name + "-by-path")
+		require.NoError(t, create(unix.AT_FDCWD, f.first.getPath(name+"-by-path/notes")), name)
+	}
+}
+
+// testCreationAfterOwnRestoration renames a job's directory during one save, which restores that directory for the next one.
+func testCreationAfterOwnRestoration(t *testing.T, f *fixture) {
+	f.PutFile("render/frame-0", nil)
+	directory, file := f.first.openDirectory("render"), f.first.openFile("render/frame-1", os.O_WRONLY|os.O_CREATE)
+	_, err := f.RenamePrefix(t.Context(), "render/", "render.old/", client.RenamePrefixOptions{})
+	require.NoError(t, err)
+	writeText(t, file, "1")
+	require.NoError(t, file.Close())
+	require.NoError(t, openAndClose(directory, "frame-2", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL))
+	f.RequireFile("render/frame-2", nil)
+}
+
 // testUnmarkedDirectoryOutlivesItsFiles replaces all files, in each way but a rename by another machine.
 func testUnmarkedDirectoryOutlivesItsFiles(t *testing.T, f *fixture) {
 	f.PutFile("a/spool/job-0", nil)
