@@ -93,6 +93,8 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A gateway is lost after a first attempt | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fixed since** for a crash, with a 500, and for a rolling restart, with a handover. **Fix left** for a stop of all gateways: the last could store its attempts on its disk. Sound beyond 2 minutes, as a delayed write |
 | A renamed, lost file and a deleted snapshot | [The prune records one rename, and format 3 none](bugs/rename-released-readable-version.md) | Fixed for one rename, also if its target is replaced. **Fix left** for a second rename before the replacement, with a reverse index, and for a batch of format 3, whose record the prune could decode. Sound for a rename that expired in format 3, and for a member with the earlier release |
 | A merge into a younger working copy | [A fresh copy has the same order of times](bugs/open-merge-into-younger-copy.md) | Fixed for an edit in that copy, by the birth time of the marker. For an earlier edit, the attempt caused false conflicts in fresh copies |
+| An unlocked mapped write counts for a lock's holder | [No request names the writer of a page](bugs/mount-mapped-write-has-another-writer.md) | Sound since an attempt by the model that gave this verdict. It refused the holder's own write beside an idle mapping |
+| A hidden editor that deletes first | [A removal names no lock owner](bugs/mount-other-pid-namespace-shares-base.md) | Sound since an attempt by the model that gave this verdict. It refused a plain `rm` after a reload in 9 of 10 runs |
 | `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
 | ffmpeg's frames are reordered | [They equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound for a proxy, after measurements, and for a pause, after [a partial fix](bugs/frame-at-paused-gateway.md). The round trip already [bounds the error of unequal clocks](gateways-ask-each-other.md) |
 | `put -` as PID 1 misses an early signal | [A discarded signal leaves no trace](bugs/open-early-signal-misses-pid-1.md) | Sound. Only refusing every stream as PID 1 would prevent it |
@@ -107,6 +109,9 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A repeated `put -r` restores a directory | [None was tried](bugs/repeated-put-restored-directory.md) | Fixed since: the creation of a directory has an intent |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
 | A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. Sound for the directory since an attempt: a marker that was stored at the collision helped in one order of lookups out of three |
+| An open before the first `flock` is a read | [No read of an empty or cached file reaches the mount](bugs/mount-open-before-lock-is-a-read.md) | Sound for an empty file since an attempt by the model that gave this verdict: it lost a save after `fstat`. **Fix left** for a cached file, at the cost of direct I/O for every open |
+| An overlapped truncation diverts appends | [They share its edit](bugs/mount-refused-truncation-diverts-log.md) | An attempt by the model that gave this verdict missed `: >log`, and gave a reader a wrong size. **Fix left** in part: a save at the truncating handle's release could shorten the interval |
+| `put -r` stores a directory that both sides emptied | [None was tried](bugs/upload-restored-unmarked-directory.md) | **Fix left,** and not built: `get -r --delete` could remove the empty parents of a file that both sides have deleted, as it does after its own deletions. No content is lost |
 | A creation in the successor of a directory without a marker | [It replaces nothing](bugs/mount-unmarked-working-directory-follows-name.md), and no fix was tried | **Fixed since,** by the model that gave this verdict |
 | A refused rename stores a marker | [None](promise-review.md#exceptions) | **Fixed since.** [The marker and the rename are one operation](bugs/mount-refused-rename-stores-marker.md) |
 | The status names no file after a search of 2 s | [A search reads all files](bugs/status-search-timed-out.md) | Fixed from the end of the first search, which continues in the background. **Fix left** before that: a finding could say that it runs |

@@ -10,6 +10,8 @@ Found by an independent test of the mount, by a model.
 
 **Left.** A process that changes a mapping without a lock, while another one on its mount holds an exclusive one, still counts as that holder (`testKnownBugOutdatedMappedWriteCountsForTheLockHolder`). No request names the writer of a page.
 
+**Failed attempt.** Each possible writer had to be current under an exclusive lock too. The outdated write then got `ESTALE`, but so did the unlock of a holder that wrote beside an idle mapping (`MappedWriteBesideIdleMapping`), which is the third symptom above. Both send the same requests, since the holder has read the page. Inspecting the page tables of other processes was not tried.
+
 **Test.** `TestLocks/MappedWriteBesideIdleMapping`, which failed before.
 
 **Cost.** A mapped write without an exclusive lock is a conflict while another process on that mount has the file open for update from before an adopted version.

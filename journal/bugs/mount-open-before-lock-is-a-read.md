@@ -12,6 +12,8 @@ The first version missed that no read of an empty file reaches the mount, and so
 
 **Left.** If the file is empty or cached at its first `flock` on a mount, or at a wait for `fcntl`, the open still counts (`testKnownBugOpenOfAnEmptyFileBeforeItsLockIsARead`). Taking it for unread would let a program that has read before its lock replace a save.
 
+**Failed attempt.** An empty file was opened with direct I/O, so that the mount saw each read. That ended the false conflict for an empty file, but not for a cached one. And a program that found the file empty by `fstat`, and then locked and wrote it, replaced the other machine's save without an error, where it gets `ESTALE` now. For a cached file, every open would need direct I/O, which was not built.
+
 **Test.** `TestConflicts/OpenBeforeLockIsNoRead`, which failed before.
 
 **Cost.** Each read of a file that is locked with `flock` is a request.

@@ -16,6 +16,8 @@ The first version also gave a base to `perl -pi`, which closes its input after i
 
 **Left.** A removal names no owner. So an outdated editor that begins its save with one passes if its user has read the file after a reported conflict or under a later lock, or has saved it (`testKnownBugHiddenEditorThatDeletesFirstReplacesASave`).
 
+**Failed attempt.** Each outdated base of a lock owner refused one removal by its user. The editor then got `ESTALE`. But the mount cannot tell that an owner has ended, so an earlier `cat` counted as an editor: after a conflict and another read, a plain `rm` was refused again in 9 of 10 runs, and in none without the attempt. The editor's own protection would also end with that one refusal, whoever got it.
+
 **Test.** `TestPrivilegedSetups`: `HiddenViewerAdvancesNoEditor`, `HiddenProcessSavesAfterReload` and `HiddenProcessesSaveUnderLock` failed before.
 
 **Cost.** On such a mount, the first change of a known file after a colleague's save is refused even after a reload, also for Git, unless it is made under a lock or through the descriptor that has read it. It succeeds after another read. A new process may get the lock owner of an ended one, and with it one false conflict.
