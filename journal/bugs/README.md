@@ -430,6 +430,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [Exceptions that fixes added to the promises](../promise-review.md#exceptions)
 - Open: [An append starves behind a mount's range saves](open-append-starves-behind-range-saves.md)
 - Open: [One save at an idle gateway blocks the stores of four full members](open-idle-save-blocks-full-members.md)
+- Open: [After a copy by tar, an edit in the second of its fetch is a conflict](open-truncated-time-is-a-conflict.md)
+- Open: [Deletions beside four full members have an unknown outcome](open-deletion-beside-full-members-is-unknown.md)
 - [The first detection of merged working copies missed four merges](merged-working-copy-gaps.md)
 - [The marker of a working copy failed backups and other accounts' commands](marker-refused-backups.md)
 - [`put -r --dry-run` hid the conflict of a repeated creation](dry-run-hid-conflict-of-repetition.md)

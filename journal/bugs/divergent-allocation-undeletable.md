@@ -13,3 +13,4 @@ Found by an independent test of the guards, by a model.
 **Cost.** A forced deletion whose final batch fails takes one more round to the members. No format or protocol changes.
 
 **What remains.** By reading, the members keep the divergent replicas until they leave the group.
+That breaks no promise, because only a modified client causes it, which is outside [the fault model](../../docs/guarantees.md#fault-model). It was not run again.

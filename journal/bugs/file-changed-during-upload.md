@@ -13,3 +13,5 @@ Found by an independent test of the clients, by a model (`client_put_stores_mixt
 **Cost.** A second read of files that were just written.
 
 **Limits.** A writer that pauses in mid-save for the whole upload is not visible.
+In one run, `put -r` stored `BBAA` beside a writer that had paused after two of four bytes, and the next `put -r` stored `BBBB`.
+That breaks no promise: the file had that content for the whole upload, and the manual only excludes one that changes meanwhile.

@@ -25,3 +25,5 @@ Keeping that Base in every case let `put -r` delete the file (`put_deletes_file_
 **Cost.** Three reads for each missing parent of `REMOTE`, and for a `put` of one file in a working copy. The restore of both types takes two versions. `mv` and `cp` make about seven more reads, and two listings for each directory that they merge.
 
 **Limits.** `put` of one file outside a working copy can give a name two types, as S3 can, and so can a write between the check of `mv` or `cp` and its commit. No content is replaced.
+The race is [a known issue](names-with-several-types.md). In one run outside a working copy, `put` of a file at a directory's name exited with 3, and only `put` below a stored file succeeded.
+The manual promises that refusal only in a working copy.

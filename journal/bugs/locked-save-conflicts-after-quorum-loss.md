@@ -19,4 +19,4 @@ An empty file with the node's own ID is its base.
 **Tests.** `testLateCreationKeepsLockedVersion`, `testLateCreationKeepsContent` and `testUncertainCreationIsNoConflict`.
 Three mounts also created and locked 200 names at random times, while 4 nodes were paused or killed in 10 rounds. One run before the fix had 13 `ESTALE` and 16 conflict copies in 600 operations, and one run after it had none. `TestMountsKeepSavesUnderFaults` then passed 35 of 35 runs, 9 of them with the race detector.
 
-**Cost.** One more quorum read when the first save of a file finds its name taken. The truncation of a stored, empty file is still a save, so one without the lock conflicts with the holder's write.
+**Cost.** One more quorum read when the first save of a file finds its name taken. The truncation of a stored, empty file is still a save, so one without the lock conflicts with the holder's write. That is a known issue (`testKnownBugTruncationOfAnEmptyFileConflictsWithItsLockHolder`).

@@ -14,3 +14,4 @@ In one run of the first script on a loaded machine, the slowest other save took 
 **Cost.** A lock for each copied batch, and a snapshot for each such page.
 
 **Limit.** A listing of an earlier version still visits every retained path, and can time out. Bounding it needs a cursor in the answer, whose format is released.
+[Wire version 4 has that cursor](stress-snapshot-listing-scans-newer-files.md), and `TestListingOfAnEarlierVersionSkipsABoundedNumberOfPaths` passes. Only clients of earlier releases still get the unbounded scan.

@@ -10,7 +10,8 @@ Found by reading, by a model, and then reproduced.
 
 The first version took Blender's deletion of its own backup for such a step (`mount_backup_rotation_refuses_sequential_save`, `SingleBackup`). The rule now omits the user's own changes, and a source that already has its final name.
 
-**Left.** Without retention, the deleted version may be gone. The rename then fails, and its copy stays.
+**Left.** Without retention, the deleted version may be gone. This entry first said that the rename then fails. A test shows that it succeeds, and that the overlapping save is lost (`testKnownBugDeletionBeforeARenameLosesAPrunedSave`, a known issue).
+The mount stores the conflict copy, fails to restore the target, and answers `ESTALE`, but the call returns 0. By reading, the kernel repeats the rename after that error, and the mount accepts the repetition.
 
 **Test.** `TestConflicts/DeletionBeforeRename`, which failed before.
 

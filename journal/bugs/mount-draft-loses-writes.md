@@ -11,4 +11,7 @@ Found by an independent review of the design, by a model.
 
 **Cost.** A draft can retain up to 256 MiB if its writes are scattered among rewritten ranges. A direct write beside a reader costs one notification.
 
-**Not fixed.** An append of over 1 MiB with `RWF_DSYNC` is saved in several parts, because the mount cannot tell whether a remainder follows. Expired content in a data group fails like an outage of that group, so it is not staged again. It is kept locally.
+**Not fixed at first.** An append of over 1 MiB with `RWF_DSYNC` is saved in several parts, because the mount cannot tell whether a remainder follows. Expired content in a data group fails like an outage of that group, so it is not staged again. It is kept locally.
+
+**Since then.** The first remains only for a mount that may not trace its caller, which is [a known issue](open-mount-untraced-call-is-misjudged.md).
+The second is fixed: `TestExpiredUploadIsRepeated/Spread` passes.

@@ -9,6 +9,8 @@ Found by an independent test of snapshots, by a model.
 **Fix.** The mount and the Go client share `IsFilePruned`: the path is unreadable at the version of the open, and has other content now. That is also true of a renamed file, so the mount further requires an answer from the blob's data group.
 
 **Left.** A renamed file with too few reachable fragments, in a group that has a quorum, still counts as pruned once the version of its open is.
+That is a known issue: `mount_renamed_file_is_reported_as_pruned.py` gets `ESTALE`, and its control, without the rename, does not.
+In 1 of 3 runs, the script's setup failed instead, because the file was still readable.
 
 **Test.** `TestUnavailableFileBlocksOnlyItsReads`, whose last read got `ESTALE` before.
 

@@ -11,6 +11,7 @@ Found by an independent test of the mount, by a model.
 A second independent test, by a model, found two gaps. A lock that took over another mount's new file set no size (`mount_lock_on_file_created_twice_erases_record`). And the new [collection of mappings at an unlock](mount-unlock-skips-other-mapping.md) invalidated files that other threads had just locked, so a write followed a gap of zeros (`mount_locked_write_at_stale_end_follows_truncation`). It now leaves those to their own locks.
 
 **Left.** After a save that shortens the file, an invalidation by another process's write or open can still overtake the holder's first request for the size. It would then see zeros up to the earlier end, or write behind them. That needs a process that ignores the lock. It did not show in 90 rounds of `lseek` or `pread` beside a loop of writes, opens or reads, so it has no test. An `fstat` by the mount itself would set the size, but a mount that is killed during its own request can never exit.
+A later probe had no wrong size in 980 rounds of `lseek` or `pread`, of which half followed a shortening, beside three threads that opened and read the file without the lock. It had no such writer.
 
 **Test.** `TestLocks/LocksGiveCurrentSize`, `LockSetsSizeWithoutStat` and `UnlocksKeepTruncatedSize`, which failed before.
 

@@ -20,6 +20,7 @@ In `mount_other_user_cannot_open_redirected_output`, a command under `sudo` coul
 Now it happens only if the kernel has read the moved edit.
 
 **Left.** The write is still refused before Linux 6.6, if the same user has already added bytes to the other's edit by an append or under a common lock, or if the edit that would have to move was written under a lock.
+The append and the edit under a lock still show, and are a known issue (`testKnownBugSecondUserIsRefusedAtTheWrite`).
 
 **Test.** `TestPrivilegedSetups`: `OverwritesOfTwoUsers`, `PatchOfUnsavedContent`, `RedirectedOutput`, `EditOfOneUser`, `TruncationByAnotherUser` and `Samba` failed before.
 

@@ -13,3 +13,4 @@ Found by an independent test of the clients, by a model (`client_recursive_copy_
 **Cost.** A few further reads. `cp -r --if-absent` refuses any existing target directory.
 
 **Limits.** The other types are checked by reads before the write, so a concurrent creation of one is not seen. It is not replaced either.
+That is a known issue: in `client_concurrent_moves_give_a_name_two_types.py`, two concurrent `mv --if-absent` both succeed, and sequential ones do not.

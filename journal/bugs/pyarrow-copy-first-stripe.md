@@ -16,3 +16,4 @@ No run timed out afterwards: 5 of 6 at 3 to 6 Mbit/s succeeded, and one got the 
 **Cost.** One more check of the caller for each stripe of a copy. If the first stripe fails after over 1 s, that SDK gets the error in the body of a status 200, as for a later stripe.
 
 **Limit.** A copy that waits for 3 s before it asks for data, as for a slow lookup, still exceeds that timeout, like any other request of this SDK. No fix was tried.
+That breaks no promise: the manual promises the early status only once the copy needs the source's data. With five nodes paused for 3.5 to 4.5 s from its start, pyarrow's `copy_file` between buckets still succeeded in 3 of 3 runs.

@@ -17,3 +17,6 @@ The node cannot record that itself: the reply to a repeated registration no long
 
 **What remains.** A node that joined under an earlier release, or has ever lost a disk, lacks the flag. If 5 such members never saw a lost group, that group has no acknowledged write,
 and `finish-recovery --force` and `discard-group` are still needed.
+
+**Since then.** That no longer shows: a recovery also confirms a group once it has heard all nodes (`confirmationRule.mayConfirm`), and `finish-recovery` is gone.
+In one run of the first test in which each of the 6 stale nodes had lost its state before, the recovery ended without a command.

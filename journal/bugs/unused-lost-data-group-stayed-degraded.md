@@ -10,3 +10,4 @@ Deleting the group would need a new kind of change, and would destroy fragments 
 **Test.** `TestLostDataGroupThatNoFileUsesIsOnlyANotice`.
 
 **What remains.** The five remaining members keep their slots and fragments until the owners are deleted.
+That breaks no promise: [the manual](../../docs/spreading.md#after-a-loss) describes it. It was not run again.

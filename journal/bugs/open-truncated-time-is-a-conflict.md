@@ -1,0 +1,10 @@
+# After a copy by tar, an edit in the second of its fetch is a conflict
+
+Status: open. Found by a model. No fix was tried.
+
+**Symptom.** `get -r`, an edit within the same second, and a copy of the working copy by GNU tar: `put -r` of the copy exited with 3 in 3 of 3 runs, and called the file a restored backup.
+With 1.1 s between the fetch and the edit, it stored the file (1 run), as it did after `tar --format=posix` (3 of 3). Nothing is lost.
+
+**Cause.** The default format of tar has whole seconds, so the edit's time precedes the fetch. That is the evidence of [a restored backup](restored-subdirectory.md).
+
+**Test.** `TestKnownBugEditInTheSecondOfItsFetchIsAConflictAfterTar`, which sets that time itself.
