@@ -161,6 +161,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-mappings](independent-test-mappings.md) | An attempt to break mappings under locks, and the markers of working copies | Record |
 | [independent-test-lost-files](independent-test-lost-files.md) | An attempt to break upgrades, the operator's procedures and the handling of lost files | Record |
 | [independent-test-full-members](independent-test-full-members.md) | A recorded check, and an attempt to break pruning, full members and the conflict rule | Record |
+| [independent-test-gateway-crashes](independent-test-gateway-crashes.md) | An attempt to break repetitions after a gateway's crash or stop | Record |
+| [independent-test-renamed-lost-files](independent-test-renamed-lost-files.md) | An attempt to break the pruning of renamed, lost files, and the search for those | Record |
 
 ## Measurements
 
