@@ -56,7 +56,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	if state.Settings.LastWriterWins && !e.isRefusedAppend {
+	if state.Settings.LastWriterWins && !e.isRefusedAppend && !e.isOnlyCreation {
 		for _, replaced := range []replacement{replaceAnyVersion, replaceAnyFile} {
 			if err := f.commitDraft(ctx, n, replaced); !errors.Is(err, engine.ErrConditionFailed) {
 				return err
@@ -67,7 +67,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 }
 
 // commitIfUnchanged returns engine.ErrConditionFailed if the edit would replace a version that it is not based on.
-// An edit with isOnlyCreation remains if the name has another's content, so that a later change conflicts, and a lock adopts that.
+// It ends the edit if it succeeds.
 func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 	e, deadline := n.edit, time.Now().Add(f.config.Timeout)
 	for attemptCount := 1; ; attemptCount++ {
@@ -90,11 +90,12 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 			return readErr
 		}
 		isRegular := current.isStored() && current.fileType.IsRegular()
-		if e.isOnlyCreation && isRegular && len(e.attributes) > 0 {
-			if err := f.commitEditAttributes(ctx, n, current.fileID); err != nil && !errors.Is(err, engine.ErrConditionFailed) {
+		if e.isOnlyCreation && isRegular && current.size == 0 && len(e.attributes) > 0 {
+			if err := f.commitEditAttributes(ctx, n, &current); errors.Is(err, engine.ErrConditionFailed) {
+				continue
+			} else if err != nil {
 				return err
 			}
-			continue
 		}
 		var isRedundant bool
 		f.runLocked(func() {
@@ -112,8 +113,10 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 				if n.entry, err = current, nil; isRedundant {
 					f.endSavedEdit(n, &current)
 				}
-			case e.isOnlyCreation && isRegular:
-				isRedundant, err = true, nil
+			case e.isOnlyCreation && isRegular && len(e.attributes) == 0 && len(n.handles) == 0:
+				// No descriptor can write to the file or report the conflict, and a conflict copy would preserve nothing.
+				isRedundant, n.edit, err = true, nil, nil
+				n.detachFromParent()
 			case n.isOwnEmptyCreation(&current):
 				n.adoptCreation(&current)
 				err = nil
@@ -124,20 +127,23 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		}
 		go f.invalidatePages(n)
 		if isRedundant {
-			if f.removeUnsavedContent(e); n.edit == nil {
-				e.draft.Discard()
-			}
+			f.removeUnsavedContent(e)
+			e.draft.Discard()
 			return nil
 		}
 	}
 }
 
-// commitEditAttributes moves the attribute changes of the edit of n to the file with fileID, which has its name, and keeps that content.
-func (f *fileSystem) commitEditAttributes(ctx context.Context, n *node, fileID uint64) error {
+// commitEditAttributes moves the attribute changes of the edit of n to stored, the file that has its name, and keeps that content.
+// The caller then makes stored the entry of n.
+func (f *fileSystem) commitEditAttributes(ctx context.Context, n *node, stored *entry) error {
 	return f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
-		m.AddCondition(stamp{fileID: fileID}.makeCondition(n.getPath()))
+		m.AddCondition(stamp{fileID: stored.fileID}.makeCondition(n.getPath()))
 		m.AddChange(n.edit.attributes.makeChange(n.getPath()))
-	}, func(*history.Result) { clear(n.edit.attributes) })
+	}, func(result *history.Result) {
+		stored.attributes, stored.attributeVersion = n.edit.attributes.applyTo(stored.attributes), result.Version
+		clear(n.edit.attributes)
+	})
 }
 
 // readOwnName returns what is stored under the name of n.

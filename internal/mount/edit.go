@@ -33,7 +33,7 @@ const unprunedVersion = math.MaxUint64
 //   - A save stores it under its name (applySave). The next change begins another edit.
 //   - A save stores it as a conflict copy (commitConflictCopy). The node then is that copy, and node.failure is errConflict.
 //   - It is dropped (dropEdit) once no handle can continue it, if the file was removed, the last save has failed,
-//     or it has isOnlyCreation and the name has another's content.
+//     or it has isOnlyCreation and the name has another's content. While a handle is open, that is a conflict.
 //
 // A failed save sets hasFailed, leaves the content in the cache directory, and keeps the edit for the next close or fsync.
 type edit struct {

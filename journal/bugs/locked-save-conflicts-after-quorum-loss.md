@@ -13,8 +13,11 @@ Two more mistakes had the same source:
 - If the holder had already saved, the release made an empty conflict copy. With last-writer-wins it emptied the file, without any fault, although the program had neither truncated nor written.
 - If a lock had stored the empty file with an unknown outcome, the content that the program had written conflicted with that, its own file.
 
-**Fix.** A creation that finds its name taken stores no content. If both files are empty, it becomes the stored one. If the open had no `O_TRUNC` and nothing was written, it also leaves a file with content as it is, and changes only the attributes that the program has set. A later write through that descriptor still conflicts.
+**Fix.** A creation that finds its name taken stores no content. If both files are empty, it becomes the stored one. If the open had no `O_TRUNC` and nothing was written, it also leaves a file with content as it is, in both conflict modes: the release drops the creation, and a save while a descriptor is open is a conflict.
 An empty file with the node's own ID is its base.
+
+**A failed attempt.** At first, a save with an open descriptor succeeded too, and kept the edit so that a later write would conflict. The node stayed unpublished under its name, and a tester found four regressions: an append after `touch` replaced the other mount's file, a deletion did not last, a rename left both names, and a mode was lost.
+Now each successful save ends the edit. Adopting the stored content was not built: it would spare `touch` the `ESTALE`, but the descriptor would have a file that its process has not seen.
 
 **Tests.** `testLateCreationKeepsLockedVersion`, `testLateCreationKeepsContent` and `testUncertainCreationIsNoConflict`.
 Three mounts also created and locked 200 names at random times, while 4 nodes were paused or killed in 10 rounds. One run before the fix had 13 `ESTALE` and 16 conflict copies in 600 operations, and one run after it had none. `TestMountsKeepSavesUnderFaults` then passed 35 of 35 runs, 9 of them with the race detector.

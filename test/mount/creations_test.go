@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -78,32 +79,44 @@ func testLateCreationKeepsContent(t *testing.T, f *fixture) {
 		f.first.writeFile(name, "record")
 		return late
 	}
-	for index, mode := range []string{"last-writer-wins", "strict"} {
+	modes := []string{"last-writer-wins", "strict"}
+	for index, mode := range modes {
 		f.Cluster.MustRun("allocation", "set", f.GetName(), "--conflict-mode", mode)
-		late := createLate(mode, 0)
-		require.NoError(t, late.Sync())
-		require.NoError(t, late.Close())
-		waitForSaves(2 * (index + 1))
+		require.NoError(t, createLate(mode, 0).Close())
+		waitForSaves(index + 1)
 		f.RequireFile(mode, []byte("record"))
 		creator.requireFile(mode, "record")
 	}
 	require.Empty(t, f.first.readConflictCopies())
 
-	// A write or a truncation is still based on the absent name.
-	written := createLate("written", 0)
-	require.NoError(t, written.Sync())
-	writeText(t, written, "late")
-	require.ErrorIs(t, written.Close(), syscall.ESTALE)
-	f.RequireFile("written", []byte("record"))
 	require.NoError(t, createLate("truncated", os.O_TRUNC).Close())
 	waitUntil(t, func() bool { return len(readMatchingFiles(t, f.second.getPath("truncated.conflict-*"))) == 1 })
 	f.RequireFile("truncated", []byte("record"))
 
-	// As on a local disk, the open has found the other mount's file.
-	createLate("renamed", 0)
-	require.NoError(t, os.Rename(creator.getPath("renamed"), creator.getPath("target")))
-	f.RequireFile("target", []byte("record"))
-	creator.requireFile("target", "record")
+	// A descriptor that is open at the save becomes that of the conflict copy, and its node loses the name.
+	for _, mode := range modes {
+		f.Cluster.MustRun("allocation", "set", f.GetName(), "--conflict-mode", mode)
+		name := "synced-" + mode
+		synced := createLate(name, 0)
+		require.NoError(t, synced.Chmod(0o600))
+		require.ErrorIs(t, synced.Sync(), syscall.ESTALE)
+		appender := creator.openFile(name, os.O_WRONLY|os.O_APPEND)
+		writeText(t, appender, ", appended")
+		require.NoError(t, appender.Close())
+		writeText(t, synced, "late")
+		require.ErrorIs(t, synced.Close(), syscall.ESTALE)
+		f.RequireFile(name, []byte("record, appended"))
+		copyPaths, err := filepath.Glob(f.second.getPath(name + ".conflict-*"))
+		require.NoError(t, err)
+		require.Len(t, copyPaths, 1)
+		f.second.requireFile(filepath.Base(copyPaths[0]), "late")
+		require.EqualValues(t, 0o600, f.second.statFile(filepath.Base(copyPaths[0])).Mode&0o777)
+	}
+
+	renamed := createLate("renamed", 0)
+	require.ErrorIs(t, os.Rename(creator.getPath("renamed"), creator.getPath("target")), syscall.ESTALE)
+	require.NoError(t, renamed.Close())
+	f.RequireFile("renamed", []byte("record"))
 }
 
 // testUncertainCreationIsNoConflict stores each empty file with the ID that the mount has chosen, as a lock that times out may.
