@@ -55,6 +55,12 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
+	// An empty edit must not remain, because a lock takes it for a truncation. A file that has lost the name needs no attributes.
+	if e.size == 0 && len(e.attributes) > 0 {
+		if err := f.commitEditAttributes(ctx, n, &created); err != nil && !errors.Is(err, engine.ErrConditionFailed) {
+			return err
+		}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if isTaken {
@@ -65,7 +71,7 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	}
 	n.adoptCreation(&created)
 	n.hasOutdatedPages = isTaken
-	if isTaken || (e.size == 0 && len(e.attributes) == 0) {
+	if e.size == 0 {
 		n.edit = nil
 		go e.draft.Discard()
 	}

@@ -119,6 +119,31 @@ func testLateCreationKeepsContent(t *testing.T, f *fixture) {
 	f.RequireFile("renamed", []byte("record"))
 }
 
+func testLockAfterChmodKeepsContent(t *testing.T, f *fixture) {
+	for index, flags := range []int{0, os.O_TRUNC} {
+		name := fmt.Sprint("file-", index)
+		created := f.first.openFile(name, os.O_RDWR|os.O_CREATE|flags)
+		require.NoError(t, created.Chmod(0o600))
+		require.NoError(t, lockRange(created, unix.F_RDLCK, 100, 1))
+		holder := f.second.openFile(name, os.O_RDWR)
+		require.NoError(t, lockRange(holder, unix.F_WRLCK, 0, 6))
+		writeText(t, holder, "record")
+		require.NoError(t, holder.Close())
+		require.NoError(t, lockRange(created, unix.F_WRLCK, 0, 6))
+		require.Equal(t, "record", readStart(created))
+		require.NoError(t, created.Close())
+		f.RequireFile(name, []byte("record"))
+		require.EqualValues(t, 0o600, f.second.statFile(name).Mode&0o777)
+	}
+
+	late := f.first.openFile("late", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, late.Chmod(0o600))
+	f.PutFile("late", []byte("record"))
+	require.NoError(t, lockRange(late, unix.F_WRLCK, 0, 0))
+	require.Equal(t, "record", readStart(late))
+	require.EqualValues(t, 0o600, f.second.statFile("late").Mode&0o777)
+}
+
 // testUncertainCreationIsNoConflict stores each empty file with the ID that the mount has chosen, as a lock that times out may.
 func testUncertainCreationIsNoConflict(t *testing.T, f *fixture) {
 	f.PutFile("reference", nil)
