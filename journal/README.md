@@ -163,6 +163,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-full-members](independent-test-full-members.md) | A recorded check, and an attempt to break pruning, full members and the conflict rule | Record |
 | [independent-test-gateway-crashes](independent-test-gateway-crashes.md) | An attempt to break repetitions after a gateway's crash or stop | Record |
 | [independent-test-renamed-lost-files](independent-test-renamed-lost-files.md) | An attempt to break the pruning of renamed, lost files, and the search for those | Record |
+| [independent-test-copies-on-filesystems](independent-test-copies-on-filesystems.md) | An attempt to break the detection of merged working copies on five filesystems | Record |
 
 ## Measurements
 
