@@ -164,6 +164,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-gateway-crashes](independent-test-gateway-crashes.md) | An attempt to break repetitions after a gateway's crash or stop | Record |
 | [independent-test-renamed-lost-files](independent-test-renamed-lost-files.md) | An attempt to break the pruning of renamed, lost files, and the search for those | Record |
 | [independent-test-copies-on-filesystems](independent-test-copies-on-filesystems.md) | An attempt to break the detection of merged working copies on five filesystems | Record |
+| [independent-test-raced-creations](independent-test-raced-creations.md) | An attempt to break the mount's creations, renames and mappings | Record |
 
 ## Measurements
 
