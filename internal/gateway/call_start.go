@@ -34,11 +34,16 @@ func mergeCallStarts(first, second callStart) callStart {
 	return callStart{first.time, first.isFirstAttempt || second.isFirstAttempt}
 }
 
+type failedCall struct {
+	start       callStart
+	failureTime time.Time
+}
+
 // openCalls has the starts of the calls that their SDKs may repeat, by getCallID.
 type openCalls struct {
 	mutex   sync.Mutex
 	running map[cluster.UniqueID]callStart
-	failed  recentMap[cluster.UniqueID, callStart]
+	failed  recentMap[cluster.UniqueID, failedCall]
 	// applied matters if the members have lost the result, as with its bucket.
 	applied recentMap[cluster.UniqueID, callStart]
 }
@@ -53,9 +58,9 @@ func (r *request) getCallID() cluster.UniqueID {
 func (c *openCalls) findStart(id cluster.UniqueID) callStart {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	failedStart, _ := c.failed.findValue(id)
+	failed, _ := c.failed.findValue(id)
 	appliedStart, _ := c.applied.findValue(id)
-	return mergeCallStarts(mergeCallStarts(failedStart, appliedStart), c.running[id])
+	return mergeCallStarts(mergeCallStarts(failed.start, appliedStart), c.running[id])
 }
 
 // beginAttempt sets r.callStart. endAttempt must follow.
@@ -76,10 +81,10 @@ func (c *openCalls) endAttempt(r *request, hasFailed bool) {
 	delete(c.running, id)
 	if hasFailed {
 		// A concurrent attempt may have failed meanwhile. A first one may be a new call with a reused ID.
-		if start, _ := c.failed.findValue(id); r.attempt > 1 {
-			r.callStart = mergeCallStarts(start, r.callStart)
+		if failed, _ := c.failed.findValue(id); r.attempt > 1 {
+			r.callStart = mergeCallStarts(failed.start, r.callStart)
 		}
-		c.failed.setValue(id, r.callStart, minEndedCallCount)
+		c.failed.setValue(id, failedCall{r.callStart, time.Now()}, minEndedCallCount)
 	} else if !r.mayReuseID() {
 		c.applied.setValue(id, r.callStart, minEndedCallCount)
 	}
@@ -98,6 +103,10 @@ func (h *handler) backdateRepetition(r *request) error {
 	r.isFirstAttemptLost = !r.callStart.isFirstAttempt && h.gatewayLosses.mayHaveLostAttempt(r.callStart.time, answers)
 	r.isAfterCrash = !r.callStart.isFirstAttempt && h.crashes.hasCrashEvidence(servingIDs, answers)
 	if !r.callStart.time.Before(r.startTime) {
+		return nil
+	}
+	// A start that was handed over during a pause is late, and must not shorten the protected period.
+	if r.isStartUncertain && !r.callStart.isFirstAttempt && r.callStart.time.After(r.UncertainPeriod.Start) {
 		return nil
 	}
 	begun, err := call.BackdateWrite(r.ctx, r.key, r.callStart.time)

@@ -24,6 +24,8 @@ const (
 	// handoverTimeout lets the connection to a gateway that has just started be established. A peer that is gone delays the exit that long.
 	handoverTimeout       = 2 * time.Second
 	handoverRetryInterval = 50 * time.Millisecond
+	// maxHandoverDelay is the round-trip time above which a handover is repeated. Its receiver keeps the earliest start of each call.
+	maxHandoverDelay = 100 * time.Millisecond
 )
 
 type crashDetector struct {
@@ -161,7 +163,6 @@ func (h *handler) handOverAttempts(ctx context.Context) {
 	h.crashes.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	attempts := h.openCalls.listFailedAttempts()
 	var handovers sync.WaitGroup
 	defer handovers.Wait()
 	for _, gateway := range h.engine.ListOtherGateways() {
@@ -169,8 +170,10 @@ func (h *handler) handOverAttempts(ctx context.Context) {
 			continue
 		}
 		handovers.Go(func() {
-			for h.engine.HandOverAttempts(ctx, gateway.ID, attempts) != nil {
-				if !h.crashes.isKnownToRun(gateway.ID) || !wait.Sleep(ctx, handoverRetryInterval) {
+			for isPending := true; isPending; isPending = wait.Sleep(ctx, handoverRetryInterval) {
+				sentAt := time.Now()
+				err := h.engine.HandOverAttempts(ctx, gateway.ID, h.openCalls.listFailedAttempts())
+				if (err == nil && time.Since(sentAt) < maxHandoverDelay) || (err != nil && !h.crashes.isKnownToRun(gateway.ID)) {
 					return
 				}
 			}
@@ -182,23 +185,29 @@ func (h *handler) handOverAttempts(ctx context.Context) {
 func (c *openCalls) listFailedAttempts() (attempts []engine.FailedAttempt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	starts := map[cluster.UniqueID]callStart{}
-	maps.Copy(starts, c.failed.earlier)
-	maps.Copy(starts, c.failed.recent)
-	for id, start := range starts {
-		if age := time.Since(start.time); age < maxRepetitionDelay {
-			attempts = append(attempts, engine.FailedAttempt{ID: id, Age: age, IsFirstAttempt: start.isFirstAttempt})
+	calls := map[cluster.UniqueID]failedCall{}
+	maps.Copy(calls, c.failed.earlier)
+	maps.Copy(calls, c.failed.recent)
+	for id, call := range calls {
+		if failureAge := time.Since(call.failureTime); failureAge < maxRepetitionDelay {
+			attempts = append(attempts, engine.FailedAttempt{ID: id, Age: time.Since(call.start.time), FailureAge: failureAge})
 		}
 	}
 	return attempts
 }
 
+// addFailedAttempts counts none as a first attempt. Each start is late by the unbounded delay of the handover,
+// so the rules for an unknown first attempt must apply in addition.
 func (c *openCalls) addFailedAttempts(attempts []engine.FailedAttempt) {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, attempt := range attempts {
-		start, _ := c.failed.findValue(attempt.ID)
-		c.failed.setValue(attempt.ID, mergeCallStarts(start, callStart{now.Add(-attempt.Age), attempt.IsFirstAttempt}), minEndedCallCount)
+		call, _ := c.failed.findValue(attempt.ID)
+		call.start = mergeCallStarts(call.start, callStart{time: now.Add(-attempt.Age)})
+		if failureTime := now.Add(-attempt.FailureAge); failureTime.After(call.failureTime) {
+			call.failureTime = failureTime
+		}
+		c.failed.setValue(attempt.ID, call, minEndedCallCount)
 	}
 }

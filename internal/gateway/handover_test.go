@@ -53,10 +53,17 @@ func TestRecentAttemptsAreHandedOn(t *testing.T) {
 	var calls openCalls
 	id := cluster.UniqueID{Sequence: 1}
 	calls.addFailedAttempts([]engine.FailedAttempt{
-		{ID: id, Age: time.Minute, IsFirstAttempt: true}, {ID: id}, {ID: cluster.UniqueID{Sequence: 2}, Age: maxRepetitionDelay},
+		{ID: id, Age: time.Hour}, {ID: id}, {ID: cluster.UniqueID{Sequence: 2}, Age: time.Hour, FailureAge: maxRepetitionDelay},
 	})
+	require.False(t, calls.findStart(id).isFirstAttempt, "a start that may be late must not disable the rules for a lost attempt")
 	attempts := calls.listFailedAttempts()
 	require.Len(t, attempts, 1)
-	require.True(t, attempts[0].IsFirstAttempt)
-	require.GreaterOrEqual(t, attempts[0].Age, time.Minute)
+	require.Equal(t, id, attempts[0].ID)
+	require.GreaterOrEqual(t, attempts[0].Age, time.Hour)
+}
+
+func TestLongAttemptIsHandedOver(t *testing.T) {
+	var calls openCalls
+	calls.endAttempt(&request{callStart: callStart{time.Now().Add(-time.Hour), true}}, true)
+	require.Len(t, calls.listFailedAttempts(), 1)
 }

@@ -57,11 +57,11 @@ type HandOverAttempts struct {
 	Attempts []FailedAttempt
 }
 
-// FailedAttempt is the earliest known attempt of a call that its SDK may still repeat. The fields are as in FetchClientWriteReply.
+// FailedAttempt is the earliest known attempt of a call that its SDK may still repeat.
 type FailedAttempt struct {
-	ID             cluster.UniqueID
-	Age            time.Duration
-	IsFirstAttempt bool
+	ID cluster.UniqueID
+	// Age is the time since the start of the attempt, and FailureAge that since the call's last failure.
+	Age, FailureAge time.Duration
 }
 
 // GetKind implements Request.
@@ -72,6 +72,6 @@ func (m *HandOverAttempts) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Attempts, func(attempt *FailedAttempt, c *codec.Codec) {
 		attempt.ID.Code(c)
 		codec.Int(c, &attempt.Age)
-		c.Bool(&attempt.IsFirstAttempt)
+		codec.Int(c, &attempt.FailureAge)
 	})
 }
