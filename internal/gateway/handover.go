@@ -20,7 +20,8 @@ import (
 
 const (
 	// runningMarkerName is a file in the data directory that only an orderly stop removes.
-	runningMarkerName = "running"
+	runningMarkerName     = "running"
+	markerRefreshInterval = 5 * time.Second
 	// handoverTimeout lets the connection to a gateway that has just started be established. A peer that is gone delays the exit that long.
 	handoverTimeout       = 2 * time.Second
 	handoverRetryInterval = 50 * time.Millisecond
@@ -131,14 +132,21 @@ func (h *handler) pollPeers(ctx context.Context) {
 }
 
 // createRunningMarker must precede all requests. It counts an existing marker as a crash of the previous process.
+// Its modification time, which is refreshed until ctx ends, dates that crash.
 // It does not sync, because a busy disk would prolong each restart.
-func (h *handler) createRunningMarker(dataDirectory string) (removeMarker func()) {
+func (h *handler) createRunningMarker(ctx context.Context, dataDirectory string) (removeMarker func()) {
 	path := filepath.Join(dataDirectory, runningMarkerName)
-	if _, err := os.Stat(path); err == nil {
-		h.crashes.lastCrashTime = time.Now()
-	} else if err := os.WriteFile(path, nil, 0o600); err != nil {
+	if info, err := os.Stat(path); err == nil {
+		h.crashes.lastCrashTime = time.Now().Add(-max(0, time.Since(info.ModTime())-markerRefreshInterval))
+	}
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		h.logger.Warn("cannot create the marker by which the next start detects a crash", "path", path, "error", err)
 	}
+	go func() {
+		for wait.Sleep(ctx, markerRefreshInterval) {
+			_ = os.Chtimes(path, time.Time{}, time.Now()) // The peers detect a crash without the marker too.
+		}
+	}()
 	return func() { _ = os.Remove(path) } // A remaining marker only causes refusals.
 }
 

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -66,4 +68,29 @@ func TestLongAttemptIsHandedOver(t *testing.T) {
 	var calls openCalls
 	calls.endAttempt(&request{callStart: callStart{time.Now().Add(-time.Hour), true}}, true)
 	require.Len(t, calls.listFailedAttempts(), 1)
+}
+
+func TestRunningMarkerDatesACrash(t *testing.T) {
+	directory := t.TempDir()
+	startProcess := func() (hasSeenCrash bool, removeMarker func()) {
+		h := new(handler)
+		removeMarker = h.createRunningMarker(t.Context(), directory)
+		return h.crashes.hasCrashEvidence(nil, nil), removeMarker
+	}
+	hasSeenCrash, removeMarker := startProcess()
+	require.False(t, hasSeenCrash, "first start")
+	removeMarker()
+	hasSeenCrash, _ = startProcess()
+	require.False(t, hasSeenCrash, "start after an orderly stop")
+	hasSeenCrash, _ = startProcess()
+	require.True(t, hasSeenCrash, "start after a recent crash")
+
+	directory = t.TempDir()
+	path := filepath.Join(directory, runningMarkerName)
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-maxRepetitionDelay-markerRefreshInterval-time.Second)))
+	hasSeenCrash, _ = startProcess()
+	require.False(t, hasSeenCrash, "start after an old crash")
+	hasSeenCrash, _ = startProcess()
+	require.True(t, hasSeenCrash, "start after a further crash")
 }

@@ -133,7 +133,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.
 	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	s3Handler := newHandler(store, config, measured)
-	removeRunningMarker := s3Handler.createRunningMarker(config.DataDirectory)
+	removeRunningMarker := s3Handler.createRunningMarker(forwardContext, config.DataDirectory)
 	group.Go(func() error {
 		return store.ServeForwardedWrites(forwardContext, forwardListener, s3Handler.newClientWriteMemory())
 	})
