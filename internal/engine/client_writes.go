@@ -58,7 +58,7 @@ type FailedAttempt = wire.FailedAttempt
 // ClientWriteMemory serves the other gateways. Its functions must not block.
 type ClientWriteMemory struct {
 	FindWrite      func(sender cluster.GatewayID, id cluster.UniqueID) ClientWrite
-	AcceptHandover func(sender cluster.GatewayID, attempts []FailedAttempt)
+	AcceptHandover func(sender cluster.GatewayID, attempts []FailedAttempt, crashAge time.Duration)
 }
 
 // ListOtherGateways omits this gateway and the removed ones.
@@ -69,9 +69,9 @@ func (e *Engine) ListOtherGateways() []cluster.Gateway {
 }
 
 // HandOverAttempts makes one try to send attempts to gateway.
-func (e *Engine) HandOverAttempts(ctx context.Context, gateway cluster.GatewayID, attempts []FailedAttempt) error {
+func (e *Engine) HandOverAttempts(ctx context.Context, gateway cluster.GatewayID, attempts []FailedAttempt, crashAge time.Duration) error {
 	_, err := wait.ForCallback(ctx, func(done func(struct{}, error)) {
-		request := &wire.HandOverAttempts{Attempts: attempts}
+		request := &wire.HandOverAttempts{Attempts: attempts, CrashAge: crashAge}
 		e.gateways.Call(gateway, wire.ClassProbe, request, new(wire.StatusReply), func(err error) { done(struct{}{}, err) })
 	})
 	return err
@@ -149,7 +149,7 @@ func (e *Engine) serveClientWrite(peer security.Peer, memory ClientWriteMemory, 
 			responder.Fail(err)
 			return
 		}
-		memory.AcceptHandover(cluster.GatewayID(peer.ID), handover.Attempts)
+		memory.AcceptHandover(cluster.GatewayID(peer.ID), handover.Attempts, handover.CrashAge)
 		responder.Reply(new(wire.StatusReply))
 		return
 	}

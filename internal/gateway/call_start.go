@@ -93,8 +93,9 @@ func (c *openCalls) endAttempt(r *request, hasFailed bool) {
 // backdateRepetition makes r begin with the earliest attempt that any gateway remembers.
 func (h *handler) backdateRepetition(r *request) error {
 	call := r.getHandle().BeginCall()
-	servingIDs := h.crashes.listServingIDs()
+	servingIDs, askedAt := h.crashes.listServingIDs(), time.Now()
 	answers := call.FetchClientWrites(r.ctx, r.getCallID())
+	h.crashes.recordRestarts(askedAt, answers)
 	// A gateway that no longer answers may have handed the attempt over since beginAttempt.
 	r.callStart = mergeCallStarts(h.openCalls.findStart(r.getCallID()), r.callStart)
 	for _, attempt := range answers {

@@ -33,6 +33,8 @@ type crashDetector struct {
 	mutex sync.Mutex
 	// servingIDs are the gateways that have answered since their last handover, and so owe another.
 	servingIDs []cluster.GatewayID
+	// answerTimes has the time at which each of servingIDs was added.
+	answerTimes map[cluster.GatewayID]time.Time
 	// askingIDs are the gateways that have asked this one since their last handover, and so may expect its own.
 	askingIDs []cluster.GatewayID
 	// handoverCount invalidates the answers to polls that a handover has overlapped.
@@ -82,6 +84,28 @@ func (d *crashDetector) hasCrashEvidence(servingIDs []cluster.GatewayID, answers
 		slices.ContainsFunc(answers, func(answer engine.RemoteClientWrite) bool { return answer.HasSeenCrash })
 }
 
+func (d *crashDetector) recordCrash(crashTime time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if crashTime.After(d.lastCrashTime) {
+		d.lastCrashTime = crashTime
+	}
+}
+
+// recordRestarts counts a process as crashed if it owes a handover and its successor has answered. askedAt precedes the question,
+// so a delay cannot make a process seem younger. The limit on Uptime excludes the drift of the clocks.
+func (d *crashDetector) recordRestarts(askedAt time.Time, answers []engine.RemoteClientWrite) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, answer := range answers {
+		startTime := askedAt.Add(-answer.Uptime)
+		if answer.Uptime < maxRepetitionDelay && slices.Contains(d.servingIDs, answer.Gateway) &&
+			startTime.After(d.answerTimes[answer.Gateway]) && startTime.After(d.lastCrashTime) {
+			d.lastCrashTime = startTime
+		}
+	}
+}
+
 func (d *crashDetector) recordHandover(sender cluster.GatewayID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -116,6 +140,10 @@ func (d *crashDetector) recordPoll(gateway *cluster.Gateway, answer *engine.Remo
 	case handoverCount != d.handoverCount:
 	case gateway.Up && answer != nil && !answer.IsStopping:
 		d.servingIDs = append(d.servingIDs, gateway.ID)
+		if d.answerTimes == nil {
+			d.answerTimes = map[cluster.GatewayID]time.Time{}
+		}
+		d.answerTimes[gateway.ID] = time.Now()
 	case !gateway.Up && answer == nil:
 		d.forgetGateway(gateway.ID)
 		d.lastCrashTime = time.Now()
@@ -157,8 +185,9 @@ func (h *handler) newClientWriteMemory() engine.ClientWriteMemory {
 			write.IsStopping, write.HasSeenCrash = h.crashes.answerGateway(sender)
 			return write
 		},
-		AcceptHandover: func(sender cluster.GatewayID, attempts []engine.FailedAttempt) {
+		AcceptHandover: func(sender cluster.GatewayID, attempts []engine.FailedAttempt, crashAge time.Duration) {
 			h.openCalls.addFailedAttempts(attempts)
+			h.crashes.recordCrash(time.Now().Add(-crashAge))
 			h.crashes.recordHandover(sender)
 		},
 	}
@@ -168,6 +197,7 @@ func (h *handler) newClientWriteMemory() engine.ClientWriteMemory {
 func (h *handler) handOverAttempts(ctx context.Context) {
 	h.crashes.mutex.Lock()
 	h.crashes.isStopping = true
+	crashAge := min(time.Since(h.crashes.lastCrashTime), maxRepetitionDelay)
 	h.crashes.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
@@ -180,7 +210,7 @@ func (h *handler) handOverAttempts(ctx context.Context) {
 		handovers.Go(func() {
 			for isPending := true; isPending; isPending = wait.Sleep(ctx, handoverRetryInterval) {
 				sentAt := time.Now()
-				err := h.engine.HandOverAttempts(ctx, gateway.ID, h.openCalls.listFailedAttempts())
+				err := h.engine.HandOverAttempts(ctx, gateway.ID, h.openCalls.listFailedAttempts(), crashAge)
 				if (err == nil && time.Since(sentAt) < maxHandoverDelay) || (err != nil && !h.crashes.isKnownToRun(gateway.ID)) {
 					return
 				}

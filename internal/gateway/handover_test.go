@@ -94,3 +94,29 @@ func TestRunningMarkerDatesACrash(t *testing.T) {
 	hasSeenCrash, _ = startProcess()
 	require.True(t, hasSeenCrash, "start after a further crash")
 }
+
+func TestRestartWithoutHandoverIsACrash(t *testing.T) {
+	for _, test := range []struct {
+		uptime                       time.Duration
+		hasHandover, isCrashExpected bool
+	}{{time.Second, false, true}, {time.Second, true, false}, {time.Minute, false, false}} {
+		var d crashDetector
+		answers := []engine.RemoteClientWrite{{Gateway: 1, Uptime: test.uptime}}
+		d.recordPoll(&cluster.Gateway{ID: 1, Up: true}, &answers[0], 0)
+		if test.hasHandover {
+			d.recordHandover(1)
+		}
+		d.recordRestarts(d.answerTimes[1].Add(2*time.Second), answers)
+		require.Equal(t, test.isCrashExpected, d.hasCrashEvidence(d.listServingIDs(), answers), "%+v", test)
+	}
+}
+
+func TestHandoverIncludesARecentCrash(t *testing.T) {
+	h := new(handler)
+	acceptHandover := h.newClientWriteMemory().AcceptHandover
+	acceptHandover(1, nil, maxRepetitionDelay)
+	require.False(t, h.crashes.hasCrashEvidence(nil, nil))
+	acceptHandover(1, nil, time.Second)
+	acceptHandover(2, nil, maxRepetitionDelay)
+	require.True(t, h.crashes.hasCrashEvidence(nil, nil))
+}

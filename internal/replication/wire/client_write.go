@@ -55,6 +55,8 @@ func (r *FetchClientWriteReply) Code(c *codec.Codec) {
 // HandOverAttempts is the last request of a gateway that stops in order. Its sender tolerates a refusal.
 type HandOverAttempts struct {
 	Attempts []FailedAttempt
+	// CrashAge is the time since the last crash of a gateway that the sender knows.
+	CrashAge time.Duration
 }
 
 // FailedAttempt is the earliest known attempt of a call that its SDK may still repeat.
@@ -74,4 +76,5 @@ func (m *HandOverAttempts) Code(c *codec.Codec) {
 		codec.Int(c, &attempt.Age)
 		codec.Int(c, &attempt.FailureAge)
 	})
+	codec.Int(c, &m.CrashAge)
 }
