@@ -120,3 +120,19 @@ func TestHandoverIncludesARecentCrash(t *testing.T) {
 	acceptHandover(2, nil, maxRepetitionDelay)
 	require.True(t, h.crashes.hasCrashEvidence(nil, nil))
 }
+
+func TestKnownBugCrashBeforeTheFirstPollLeavesNoEvidence(t *testing.T) {
+	var d crashDetector
+	d.answerGateway(1)
+	d.pollGateways([]cluster.Gateway{{ID: 1}}, func(*cluster.Gateway) *engine.RemoteClientWrite { return nil })
+	require.False(t, d.hasCrashEvidence(d.listServingIDs(), nil), "the bug no longer shows")
+	t.Skip("known bug: a gateway that crashes before a peer has polled it, and stays down, leaves no evidence")
+}
+
+func TestKnownBugRemovalOfARunningGatewayCountsAsACrash(t *testing.T) {
+	var d crashDetector
+	d.recordPoll(&cluster.Gateway{ID: 1, Up: true}, &engine.RemoteClientWrite{Gateway: 1}, 0)
+	d.pollGateways(nil, func(*cluster.Gateway) *engine.RemoteClientWrite { return nil })
+	require.True(t, d.hasCrashEvidence(nil, nil), "the bug no longer shows")
+	t.Skip("known bug: a removed gateway cannot hand its attempts over, so their repetitions get 500 for a recently changed key")
+}

@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -18,19 +20,28 @@ import (
 )
 
 func testRepetitionOfALostAttemptReplacesNoSave(f *fixture) {
+	f.refuseFirstAttempt("saved")
+	f.storeSavesOfAColleague()
+	f.cluster.Kill("gateway-0")
+	f.cluster.Start("gateway-0")
+	f.requireProtectedSavesOfAColleague()
+}
+
+func (f *fixture) storeSavesOfAColleague() {
 	colleague := f.withNewKey().withSecondGateway()
 	f.mustPut("source", makeData(2))
 	colleague.mustPut("dated", makeData(1))
 	f.withSecondGateway().refuseFirstAttempt("dated")
-	f.refuseFirstAttempt("saved")
 	for _, key := range []string{"saved", "conditional"} {
 		colleague.mustPut(key, makeData(3))
 	}
 	f.mustPut("draft/file", makeData(3))
 	colleague.renameDirectory("draft/", "other-directory/")
-	f.cluster.Kill("gateway-0")
-	f.cluster.Start("gateway-0")
+}
 
+// requireProtectedSavesOfAColleague uses only the second gateway.
+func (f *fixture) requireProtectedSavesOfAColleague() {
+	colleague := f.withSecondGateway()
 	deletions := &types.Delete{Objects: []types.ObjectIdentifier{{Key: aws.String("saved")}, {Key: aws.String("absent")}}}
 	for attempt := 2; attempt <= 3; attempt++ {
 		sender := f.asAttempt(attempt)
@@ -127,16 +138,44 @@ func (f *fixture) changeKeysAfterRefusedAttempts() {
 func (f *fixture) crashFirstGateway() {
 	f.cluster.Kill("gateway-0")
 	f.cluster.Start("gateway-0")
-	probeCount := 0
-	require.Eventually(f, func() bool {
-		probeCount++
-		key := fmt.Sprint("probe-", probeCount)
-		if _, err := f.withSecondGateway().put(key, makeData(1), s3.PutObjectInput{}); err != nil {
-			return false
-		}
+	require.Eventually(f, f.isOwnFileRefused, clustertest.ConvergenceTimeout, 50*time.Millisecond, "no repetition was refused after the crash")
+}
+
+// isOwnFileRefused reports whether the second gateway applies the rule for a crash to a new key.
+func (f *fixture) isOwnFileRefused() bool {
+	key := "probe-" + rand.Text()
+	if _, err := f.withSecondGateway().put(key, makeData(1), s3.PutObjectInput{}); err != nil {
+		return false
+	}
+	_, err := f.asAttempt(2).put(key, makeData(2), s3.PutObjectInput{})
+	return hasStatus(err, http.StatusInternalServerError)
+}
+
+func hasStatus(err error, status int) bool {
+	var response interface{ HTTPStatusCode() int }
+	return errors.As(err, &response) && response.HTTPStatusCode() == status
+}
+
+// restartAllGateways ends the evidence of earlier crashes.
+func (f *fixture) restartAllGateways() {
+	f.stopGateway("gateway-0")
+	f.stopGateway("gateway-1")
+	f.cluster.Start("gateway-0", "gateway-1")
+}
+
+// waitForPeerConnection returns when the second gateway has asked the first, which then retries its handover.
+func (f *fixture) waitForPeerConnection() {
+	for deadline := time.Now().Add(clustertest.ConvergenceTimeout); ; {
+		key := "probe-" + rand.Text()
+		f.refuseFirstAttempt(key)
+		time.Sleep(overlapMargin)
+		f.mustPut(key, makeData(1))
 		_, err := f.asAttempt(2).put(key, makeData(2), s3.PutObjectInput{})
-		return err != nil
-	}, clustertest.ConvergenceTimeout, 50*time.Millisecond, "no repetition was refused after the crash")
+		if hasStatus(err, http.StatusConflict) {
+			return
+		}
+		require.True(f, time.Now().Before(deadline), "the second gateway has not reached the first: %v", err)
+	}
 }
 
 func testRepetitionAfterACrashReplacesNoChangeOfItsAccessKey(f *fixture) {
@@ -156,26 +195,87 @@ func testKnownBugRepetitionAfterACrashRefusesItsOwnFile(f *fixture) {
 }
 
 // A recent crash would hide these cases, so they need their own cluster.
+// A stall of the machine is a fault for the gateways, so the setup is repeated until it had none. No assertion is repeated.
 func TestRepetitionAfterOrderlyRestarts(t *testing.T) {
 	t.Parallel()
+	// An earlier exit proves that the peer has confirmed the handover within less than overlapMargin.
+	const handoverTimeout, maxSetupCount = 2 * time.Second, 10
 	cluster := clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1})
-	f, other := newFixture(t, cluster, "film"), newFixture(t, cluster, "other")
-	f.changeKeysAfterRefusedAttempts()
-	f.mustPut("own", makeData(1))
-	f.mustPut("draft/file", makeData(3))
-	f.renameDirectory("draft/", "own-directory/")
-	other.withNewKey().mustPut("file", makeData(3))
-	other.mustPut("draft/file", makeData(3))
-	other.withNewKey().renameDirectory("draft/", "directory/")
-	f.stopGateway("gateway-0")
-	f.withSecondGateway().requireProtectedChanges(http.StatusConflict, "OperationAborted")
-	f.asAttempt(2).mustPut("own", makeData(2))
-	cluster.Start("gateway-0")
-	f.asAttempt(2).mustPut("own-directory/file", makeData(2))
-	for _, key := range []string{"file", "directory/file"} {
-		_, err := other.asAttempt(2).put(key, makeData(2), s3.PutObjectInput{})
-		f.requireError(err, http.StatusInternalServerError, "InternalError")
+	var f, other *fixture
+	for setupIndex := 0; ; setupIndex++ {
+		require.Less(t, setupIndex, maxSetupCount, "no setup had a prompt handover and no evidence of a crash")
+		f, other = newFixture(t, cluster, fmt.Sprint("film-", setupIndex)), newFixture(t, cluster, fmt.Sprint("other-", setupIndex))
+		f.waitForPeerConnection()
+		f.changeKeysAfterRefusedAttempts()
+		f.mustPut("own", makeData(1))
+		f.mustPut("draft/file", makeData(3))
+		f.renameDirectory("draft/", "own-directory/")
+		f.withNewKey().mustPut("draft/file", makeData(3))
+		f.renameDirectory("draft/", "renamed-save/")
+		other.storeSavesOfAColleague()
+		hadCrashEvidence, stopTime := f.isOwnFileRefused(), time.Now()
+		f.stopGateway("gateway-0")
+		if !hadCrashEvidence && time.Since(stopTime) < handoverTimeout {
+			break
+		}
+		f.stopGateway("gateway-1")
+		cluster.Start("gateway-0", "gateway-1")
 	}
+	f.withSecondGateway().requireProtectedChanges(http.StatusConflict, "OperationAborted")
+	other.requireProtectedSavesOfAColleague()
+	// These successes prove that the rule for a crash has caused none of the refusals.
+	f.asAttempt(2).mustPut("own", makeData(2))
+	f.asAttempt(2).mustPut("own-directory/file", makeData(2))
+	t.Run("renamed-save", func(t *testing.T) {
+		subtest := *f
+		subtest.T = t
+		testKnownBugRepetitionReplacesASaveThatItsAccessKeyHasRenamed(&subtest)
+	})
+	cluster.Start("gateway-0")
+	// A slow answer of the new process causes a transient refusal. Evidence of a crash would last for 2 minutes.
+	require.Eventually(t, func() bool { return !f.isOwnFileRefused() }, time.Minute, 50*time.Millisecond)
+}
+
+func testKnownBugRepetitionReplacesASaveThatItsAccessKeyHasRenamed(f *fixture) {
+	f.asAttempt(2).mustPut("renamed-save/file", makeData(2))
+	f.Skip("known bug: only the author of the rename counts, so the repetition replaces another access key's recent save")
+}
+
+// Each part has only one source of evidence.
+func TestEachEvidenceOfACrashSuffices(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	f.stopGateway("gateway-0")
+	f.cluster.Kill("gateway-1")
+	f.cluster.Start("gateway-1")
+	require.Eventually(t, f.isOwnFileRefused, clustertest.ConvergenceTimeout, 50*time.Millisecond, "the marker was ignored")
+
+	// The peer's poll is not observable, so the uptime before the crash grows until that has happened.
+	for uptime := 2 * time.Second; ; uptime *= 2 {
+		f.stopGateway("gateway-1")
+		f.cluster.Start("gateway-0")
+		f.stopGateway("gateway-0")
+		f.cluster.Start("gateway-0", "gateway-1")
+		time.Sleep(uptime)
+		f.cluster.Kill("gateway-0")
+		if f.isOwnFileRefused() {
+			return
+		}
+		require.Less(t, uptime, clustertest.ConvergenceTimeout, "the silence of a gateway that had answered was ignored")
+	}
+}
+
+// With the retention 0, the members cannot tell a deleted key from one that has never existed.
+func testKnownBugRepetitionAfterACrashUndoesAPrunedDeletion(f *fixture) {
+	f.cluster.MustRun("allocation", "set", *f.bucket, "--retention", "0s", "--force")
+	f.crashFirstGateway()
+	f.mustPut("file", makeData(1))
+	require.NoError(f, f.deleteKey("file"))
+	require.Eventually(f, func() bool {
+		_, err := f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
+		return err == nil
+	}, clustertest.ConvergenceTimeout, 500*time.Millisecond, "the bug no longer shows")
+	f.Skip("known bug: after a crash, a repetition undoes a recent deletion that has been pruned")
 }
 
 // The last gateway to stop has no peer for its attempts. A client that has saved the key before its call sends the same requests.
@@ -183,9 +283,7 @@ func TestKnownBugRepetitionAfterAllGatewaysStoppedReplacesASave(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
 	f.changeKeysAfterRefusedAttempts()
-	f.stopGateway("gateway-0")
-	f.stopGateway("gateway-1")
-	f.cluster.Start("gateway-0", "gateway-1")
+	f.restartAllGateways()
 	f.asAttempt(2).mustPut("saved", makeData(2))
 	t.Skip("known bug: the repetition replaces a save with the same access key that has overlapped its lost first attempt")
 }

@@ -376,6 +376,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A gateway's pause in one test failed the next](flaky-test-after-gateway-pause.md)
 - [A proxy's prompt copy of a write by the SDK for C++ replaced another client's save](prompt-copy-of-cpp-attempt.md)
 - [The repetition of an attempt that a lost gateway had received replaced a save](repetition-of-lost-attempt.md)
+- Open: [The removal of a running gateway fails repetitions with 500](open-gateway-removal-counts-as-crash.md)
+- Open: [A repetition of a lost attempt can still replace a change](open-gaps-of-lost-attempts.md)
 - [A gateway's prompt restart hid its crash](prompt-restart-hid-crash.md)
 - [A gateway's start long after its crash refused repetitions again](start-after-old-crash-refused-repetitions.md)
 - [A handover omitted an attempt that had lasted over 2 minutes](handover-omitted-long-attempt.md)

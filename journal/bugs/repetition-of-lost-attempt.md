@@ -1,6 +1,6 @@
 # The repetition of an attempt that a lost gateway had received replaced a save
 
-Status: fixed, except for a change with the same access key, or a deletion, when all gateways stop in order
+Status: fixed, except for a change with the same access key, or a deletion, when all gateways stop in order, and for [narrower gaps](open-gaps-of-lost-attempts.md)
 
 Left open by [the question to all gateways](../gateways-ask-each-other.md). A [second reading](../second-reading.md), by a model, found its argument unsound.
 
@@ -27,7 +27,7 @@ A load balancer that repeats a refused connection itself does not cause that. Su
 
 A save during the call and one before it leave the same requests and the same history, so only a 500 is true for both. A rolling restart must not cause that.
 
-**Fix.** A gateway that stops in order sends its failed attempts of the last 2 minutes to the others (`HandOverAttempts`), which pass them on when they stop. The repetition then has its true start.
+**Fix.** A gateway that stops in order sends its failed attempts of the last 2 minutes to the others (`HandOverAttempts`), which pass them on when they stop. The repetition then has its start, [late by the delay](delayed-handover-replaced-save.md).
 A gateway that ends without that has crashed. For 2 minutes, a repetition without a known first attempt then takes the version of 2 minutes ago as an uncertain base, so any change of its key gives 500.
 
 A crash needs evidence. Either a gateway has answered since its last handover and is now silent, or it finds the file `running` of its predecessor. The gateways tell each other in their answers.
