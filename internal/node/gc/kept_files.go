@@ -102,7 +102,7 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 			}
 			switch counts := check.counts[currentIndex]; {
 			case check.counts[replacementIndex].confirmed < SuccessorQuorum:
-				kept.Current = kept.Replacement
+				kept.Current, kept.IsMoved = kept.Replacement, true
 				pass.recordBlocked(kept, check.counts[replacementIndex])
 			case counts.confirmed >= SuccessorQuorum:
 				released = append(released, kept.Path)
@@ -182,8 +182,7 @@ func (c *Collector) finishPass(allocation cluster.AllocationID, t *tracker, pass
 	if t.lostFile.version != pass.lostDigest {
 		t.lostFile = observation{pass.lostDigest, now}
 		c.scheduleFlush(allocation)
-		c.logger.Warn("pruning waits because a current file cannot be rebuilt; restore or delete it",
-			"allocation", allocation, "path", pass.lostPaths[0].Path, "restorable_version", pass.lostPaths[0].LastVersion)
+		c.logLostFile(allocation, pass.lostPaths[0])
 	}
 	if c.Timeouts.LostFile == 0 || now-t.lostFile.uptime < c.Timeouts.LostFile {
 		return nil
@@ -193,4 +192,16 @@ func (c *Collector) finishPass(allocation cluster.AllocationID, t *tracker, pass
 		waived = append(waived, kept.Path)
 	}
 	return waived
+}
+
+// logLostFile advises no change of a renamed file's former path, where an intact file may be. Its LastVersion may be the lost one.
+func (c *Collector) logLostFile(allocation cluster.AllocationID, kept history.KeptPath) {
+	if kept.IsMoved {
+		c.logger.Warn("pruning waits because a renamed file cannot be rebuilt; `ostraka status` names its current path. "+
+			"Its earlier versions are kept at former_path: deleting a file there can release them",
+			"allocation", allocation, "former_path", kept.Path)
+		return
+	}
+	c.logger.Warn("pruning waits because a current file cannot be rebuilt; restore or delete it",
+		"allocation", allocation, "path", kept.Path, "restorable_version", kept.LastVersion)
 }
