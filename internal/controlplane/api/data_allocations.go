@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -67,3 +68,6 @@ type LostStripes struct {
 	First      uint32               `json:"first"`
 	End        uint32               `json:"end"`
 }
+
+// LostBlobSearchTimeout is how long a node awaits its search for LostBlobs, before it answers with the result of the previous one.
+const LostBlobSearchTimeout = 1500 * time.Millisecond

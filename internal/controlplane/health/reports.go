@@ -116,11 +116,14 @@ func (r *Round) scheduleReleases() {
 	}
 }
 
-// getMinTimeout outlasts long probes, because a quick failure of one prober says nothing about the duration of another's success.
+// getMinTimeout outlasts long probes and searches, because one node's quick answer says nothing about the duration of another's success.
 func (r *Round) getMinTimeout() time.Duration {
 	for _, request := range r.requests {
 		if request.ProbeTimeout > minRoundTimeout {
 			return request.ProbeTimeout + minRoundTimeout
+		}
+		if len(request.LostBlobs) > 0 {
+			return api.LostBlobSearchTimeout + minRoundTimeout
 		}
 	}
 	return minRoundTimeout

@@ -15,13 +15,6 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-const (
-	// firstSearchTimeout ends a wait whose result the status would no longer await.
-	firstSearchTimeout = 2 * time.Second
-	// refreshTimeout leaves time to send the previous result within the controller's shortest round, of 500 ms.
-	refreshTimeout = 300 * time.Millisecond
-)
-
 // lostBlobSearcher searches all files of the owners of lost blobs. In a large allocation that outlasts the status which asks,
 // so the search continues in the background, and answers the next equal request.
 type lostBlobSearcher struct {
@@ -52,14 +45,11 @@ func (s *lostBlobSearcher) findFiles(gate *callbackGate, newSnapshot func() kv.S
 		s.latest = started
 		go gate.run(func() { s.runSearch(gate, newSnapshot(), started) })
 	}
-	search, timeout := s.latest, firstSearchTimeout
-	if s.finished.hasRequests(requests) {
-		timeout = refreshTimeout
-	}
+	search := s.latest
 	s.mutex.Unlock()
 	select {
 	case <-search.done:
-	case <-time.After(timeout):
+	case <-time.After(api.LostBlobSearchTimeout):
 	}
 	s.mutex.Lock()
 	search = s.finished
@@ -109,14 +99,12 @@ func (s *lostBlobSearch) hasRequests(requests []api.LostBlobs) bool {
 	return s != nil && reflect.DeepEqual(s.requests, requests)
 }
 
-// addToReport names no file that has been deleted or replaced since the search. The counts are then those of the other named files.
+// addToReport names no file that has been deleted or replaced since the search.
+// The counts stay those of the search, because a named file that is absent may have been renamed.
 func (r ownerResult) addToReport(report *api.NodeReport, reader kv.Reader, lost api.LostBlobs) {
 	current := findFilesOfLostBlobs(reader, lost, loadReferences(reader, lost.Owner, r.namedKeys)).report
-	if slices.Equal(current.UnrebuildableFiles, r.report.UnrebuildableFiles) {
-		current.Losses = r.report.Losses
-	}
 	report.UnrebuildableFiles = append(report.UnrebuildableFiles, current.UnrebuildableFiles...)
-	report.Losses = append(report.Losses, current.Losses...)
+	report.Losses = append(report.Losses, r.report.Losses...)
 	// These stay true, because a file can get lost content only from a reference that the search has seen.
 	report.UncoveredPaths = append(report.UncoveredPaths, r.report.UncoveredPaths...)
 	report.UnusedLocations = append(report.UnusedLocations, r.report.UnusedLocations...)

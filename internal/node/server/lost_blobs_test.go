@@ -53,11 +53,12 @@ func TestOnlyAFileThatCoversALostStripeOfADataAllocationIsNamed(t *testing.T) {
 	}
 }
 
-// slowSearchFixture has an owner with more lost files than a report names. The snapshot of each search takes searchDuration.
+// slowSearchFixture has an owner with more lost files than a report names. The snapshot of each search takes duration.
 type slowSearchFixture struct {
 	store    *memstore.Store
 	searcher lostBlobSearcher
 	gate     callbackGate
+	duration time.Duration
 }
 
 const (
@@ -76,7 +77,7 @@ func makeLostFileKey(index int) []byte {
 
 func runWithSlowSearch(t *testing.T, test func(*testing.T, *slowSearchFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &slowSearchFixture{store: memstore.New(memstore.SyncManual)}
+		f := &slowSearchFixture{store: memstore.New(memstore.SyncManual), duration: searchDuration}
 		file := &history.File{Size: 5, Extents: []history.Extent{{Blob: history.Blob{Size: 5, Location: lostLocation}, Length: 5}}}
 		for index := range lostFileCount {
 			f.store.Write([]kv.Mutation{{Key: makeLostFileKey(index), Value: codec.Encode(file)}})
@@ -92,7 +93,7 @@ func (f *slowSearchFixture) requestReport(locations ...cluster.AllocationID) api
 	return f.searcher.findFiles(&f.gate, func() kv.Snapshot {
 		snapshot := f.store.NewSnapshot()
 		if time.Since(start) == 0 {
-			time.Sleep(searchDuration)
+			time.Sleep(f.duration)
 		}
 		return snapshot
 	}, []api.LostBlobs{{Owner: searchedOwner, Locations: locations}})
@@ -103,7 +104,7 @@ func TestSlowSearchAnswersTheNextRequests(t *testing.T) {
 		requireCounts := func(namedCount, lostCount int) {
 			t.Helper()
 			start, report := time.Now(), f.requestReport(unusedLocation, lostLocation)
-			require.Equal(t, refreshTimeout, time.Since(start))
+			require.Equal(t, api.LostBlobSearchTimeout, time.Since(start))
 			require.Len(t, report.UnrebuildableFiles, namedCount)
 			require.Equal(t, lostCount, report.Losses[0].LostFiles)
 			require.Equal(t, []cluster.AllocationID{unusedLocation}, report.UnusedLocations)
@@ -114,11 +115,20 @@ func TestSlowSearchAnswersTheNextRequests(t *testing.T) {
 		requireCounts(rebuild.MaxUnrebuildableFiles, lostFileCount)
 		time.Sleep(searchDuration)
 		f.store.Write([]kv.Mutation{{Key: makeLostFileKey(0)}})
-		requireCounts(rebuild.MaxUnrebuildableFiles-1, rebuild.MaxUnrebuildableFiles-1)
+		requireCounts(rebuild.MaxUnrebuildableFiles-1, lostFileCount-1)
 		time.Sleep(searchDuration)
 		requireCounts(rebuild.MaxUnrebuildableFiles, lostFileCount-2)
 
 		require.Zero(t, f.requestReport(unusedLocation), "a result answers only equal requests")
+	})
+}
+
+func TestSearchWithinTheTimeoutReplacesThePreviousResult(t *testing.T) {
+	runWithSlowSearch(t, func(t *testing.T, f *slowSearchFixture) {
+		f.duration = api.LostBlobSearchTimeout - time.Millisecond
+		require.Equal(t, lostFileCount, f.requestReport(lostLocation).Losses[0].LostFiles)
+		f.store.Write([]kv.Mutation{{Key: makeLostFileKey(lostFileCount), Value: f.store.Get(makeLostFileKey(0))}})
+		require.Equal(t, lostFileCount+1, f.requestReport(lostLocation).Losses[0].LostFiles)
 	})
 }
 
@@ -127,7 +137,7 @@ func TestCanceledSearchHasNoResult(t *testing.T) {
 	runWithSlowSearch(t, func(t *testing.T, f *slowSearchFixture) {
 		f.requestReport(lostLocation)
 		f.requestReport(unusedLocation)
-		time.Sleep(searchDuration - 3*firstSearchTimeout/2)
+		time.Sleep(searchDuration - 3*api.LostBlobSearchTimeout/2)
 		require.Zero(t, f.requestReport(lostLocation))
 	})
 }
