@@ -1,6 +1,6 @@
 # A new file at a lost file's former path releases its last readable version
 
-Status: fixed while the path has a file, and open after its deletion. Found by an independent test, by a model: `prune_new_file_at_former_path_releases_lost_files_version`.
+Status: fixed while the path has a file or its last one was renamed, and open after its deletion. Found by an independent test, by a model: `prune_new_file_at_former_path_releases_lost_files_version`.
 
 A file had a readable version and a lost one. Its directory was renamed, and an unrelated file was stored at its path. After the retention, the readable version was released.
 
@@ -25,7 +25,14 @@ The simulator's check for needless kept files also accepts a lost former file.
 
 **Cost.** Each check of a kept path scans up to 64 KiB and 17 more of its superseded files. The later versions of the path still stay with the protected one, until the lost file is restored or deleted. The status names that wait.
 
+**A second rename.** [Another independent test](../independent-test-renamed-lost-files.md), by a model, renamed the later file too: `prune_second_rename_releases_lost_files_version`. The absent path was judged by that intact file alone.
+The collector now also searches the former files of a path whose last file was renamed. If that last file lacks holders itself, they count only when fewer than 6 members confirm them.
+With a limit of 8, deleting the last of several files that were saved through one temporary name freed nothing while three members were down (the mutant `readable-former-files-delay-deletion`). No format or replicated rule changes.
+The tests are `TestSecondRenameFromTheFormerPathOfALostFileReleasesNoEarlierVersion`, `TestDeletionOfTheLastRenamedFileFreesSpaceWithoutThreeMembers` and `TestRotatedFilesOfAnAbsentPathAreReleased`.
+
 **What remains.**
 
 - The path has no file when the version expires or is checked, and its last file was deleted: `TestKnownBugDeletionAtTheFormerPathOfALostFileReleasesItsEarlierVersion`. The prune would have to search and mark the renames of each deleted path, which was not built.
 - By reading: a batch that renames the file and stores the new one leaves no gap. A rename that follows over 16 more versions, all of them lost, can be beyond the search. A version that only a snapshot has kept is not protected once the renamed file's entry at that path is released.
+- The later file is empty, and is renamed before the version expires: `TestKnownBugRenameOfAnEmptyFileAtTheFormerPathReleasesTheEarlierVersion`. It shares no content, so the prune takes its rename for a deletion, before the collector sees the path. That needs the same replicated change, which was not built.
+- A former file that 6 or 7 members confirm protects nothing once the last file lacks holders and is deleted at its target. By reading, the release of such a path also continues beyond the 64 KiB that were searched.

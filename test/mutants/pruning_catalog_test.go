@@ -3,6 +3,7 @@
 package mutants
 
 const (
+	secondRenameTest  = "internal/node/gc.TestSecondRenameFromTheFormerPathOfALostFileReleasesNoEarlierVersion"
 	absentMembersTest = "internal/testing/sim.TestPrunesBesideAbsentMembers"
 	pinnedRenameTest  = "internal/node/gc.TestDeletedSnapshotKeepsTheLastReadableVersionOfARenamedFile"
 )
@@ -32,6 +33,15 @@ var _ = registerMutants([]mutant{
 	}},
 	{"release-ignores-former-files", "internal/node/gc.TestNewFileAtTheFormerPathOfALostFileReleasesNoEarlierVersion", []edit{
 		{"node/gc/holders.go", "h.addFile(kept.Former)", "h.addFile(nil)"},
+	}},
+	{"absent-path-has-no-former-files", secondRenameTest, []edit{
+		{"replication/history/successors.go", "f.findFormerFiles(path, nil)", "nil"},
+	}},
+	{"unconfirmed-last-file-hides-former-files", secondRenameTest, []edit{
+		{"node/gc/kept_files.go", "former.confirmed < cluster.DataCount", "false"},
+	}},
+	{"readable-former-files-delay-deletion", "internal/node/gc.TestDeletionOfTheLastRenamedFileFreesSpaceWithoutThreeMembers", []edit{
+		{"node/gc/kept_files.go", "former.confirmed < cluster.DataCount", "former.confirmed < SuccessorQuorum"},
 	}},
 	{"prune-ignores-replacement", replacedRenameTest, []edit{
 		{"replication/history/moved_files.go", " || a.hasReplacement(old)", ""},

@@ -2,6 +2,7 @@ package gc
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -107,7 +108,13 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 			case counts.confirmed >= SuccessorQuorum:
 				released = append(released, kept.Path)
 			case kept.IsMoved:
-				pass.moved[kept.Path] = movedPath{kept, counts, check.unconfirmed[currentIndex]}
+				entry := movedPath{kept, counts, check.unconfirmed[currentIndex]}
+				// Beside an unconfirmed last file, only unreadable former files count, so that a deletion frees space without three members.
+				if former := check.counts[formerIndex]; currentIndex != formerIndex && former.confirmed < cluster.DataCount {
+					entry.counts = holderCounts{min(counts.confirmed, former.confirmed), min(counts.possible, former.possible)}
+					entry.unconfirmed = slices.Concat(entry.unconfirmed, check.unconfirmed[formerIndex])
+				}
+				pass.moved[kept.Path] = entry
 			default:
 				pass.recordBlocked(kept, counts)
 			}

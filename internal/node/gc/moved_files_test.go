@@ -333,12 +333,76 @@ func TestRotatedFilesOfASpreadAllocationAreReleased(t *testing.T) {
 	require.Zero(t, f.getState().KeptFileCount)
 }
 
+func TestSecondRenameFromTheFormerPathOfALostFileReleasesNoEarlierVersion(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay                time.Duration
+		isLaterFileDiscarded bool
+	}{
+		"one prune":        {},
+		"after the expiry": {delay: time.Minute},
+		"the later file is lost, and deleted at its target": {isLaterFileDiscarded: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, time.Second)
+			version := f.renameLostFile(test.delay)
+			f.client.Put("shots/scene", "unrelated")
+			f.Clock.Advance(test.delay)
+			if test.isLaterFileDiscarded {
+				f.loseFile("shots/scene")
+			}
+			f.applyChange(history.Change{Kind: history.ChangeRenamePrefix, Source: "shots/", Path: "second/"})
+			f.Clock.Advance(5 * time.Minute)
+			f.requireEarlierContent("shots/scene", version, "old")
+			f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "second/scene"})
+			f.Clock.Advance(5 * time.Minute)
+			f.requireEarlierContent("shots/scene", version, "old")
+
+			f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final/take"})
+			f.requireFragmentCount(5*time.Minute, 0)
+			require.Zero(t, f.getState().KeptFileCount)
+		})
+	}
+}
+
+func TestDeletionOfTheLastRenamedFileFreesSpaceWithoutThreeMembers(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.KillNodes(8, 9, 10)
+	for _, target := range []string{"first", "second", "third"} {
+		f.overwriteFile("temporary", 2)
+		f.applyChange(history.Change{Kind: history.ChangeRename, Source: "temporary", Path: target})
+	}
+	f.requireFragmentCount(5*time.Minute, 6)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "third"})
+	f.requireFragmentCount(5*time.Minute, 2)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
+func TestRotatedFilesOfAnAbsentPathAreReleased(t *testing.T) {
+	f := newSpreadFixture(t, spreadUploadTimeout)
+	for _, target := range []string{"log.1", "log.2", "log.1"} {
+		f.overwriteFile("log", 2)
+		f.applyChange(history.Change{Kind: history.ChangeRename, Source: "log", Path: target})
+	}
+	f.requireFragmentCount(time.Minute, 2)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
 // The prune judges a path without a file by its last one.
 func TestKnownBugDeletionAtTheFormerPathOfALostFileReleasesItsEarlierVersion(t *testing.T) {
 	f := newFixture(t, time.Second)
 	f.renameLostFile(0)
 	f.client.Put("shots/scene", "unrelated")
 	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "shots/scene"})
+	// With a fix, the earlier version stays, and the count is 2.
+	f.requireFragmentCount(5*time.Minute, 1)
+}
+
+// The prune takes a last file that shares no content for a deleted one.
+func TestKnownBugRenameOfAnEmptyFileAtTheFormerPathReleasesTheEarlierVersion(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.renameLostFile(0)
+	f.applyChange(history.Change{Kind: history.ChangePut, Path: "shots/scene"})
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "shots/scene", Path: "empty"})
 	// With a fix, the earlier version stays, and the count is 2.
 	f.requireFragmentCount(5*time.Minute, 1)
 }

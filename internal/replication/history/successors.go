@@ -31,11 +31,16 @@ func (f *successorFinder) findSuccessor(path string) KeptPath {
 	}
 	version := f.findLastChange(path)
 	moved, replacement := f.findMovedFile(path, version), f.findReplacement(f.loadOldFile(path, version))
-	return KeptPath{Path: path, Current: moved, IsMoved: moved != nil, Replacement: replacement}
+	kept := KeptPath{Path: path, Current: moved, IsMoved: moved != nil, Replacement: replacement}
+	if kept.IsMoved {
+		kept.Former = f.findFormerFiles(path, nil)
+	}
+	return kept
 }
 
 // findFormerFiles returns the KeptPath.Former of a path with kept files. It reads the files that one release can reach, and some more.
 // The record of a rename may be pruned, so a file counts as renamed if it has left the path absent, and something shares its content.
+// With a nil current, it omits the last file, which is KeptPath.Current.
 func (f *successorFinder) findFormerFiles(path string, current *File) (former *File) {
 	var previous []byte
 	var previousEnd uint64
@@ -63,7 +68,9 @@ func (f *successorFinder) findFormerFiles(path string, current *File) (former *F
 		previous, previousEnd = append(previous[:0], value...), parseSupersedingVersion(key)
 		work += scannedPathWork + len(value)
 	}
-	addPrevious(current)
+	if current != nil {
+		addPrevious(current)
+	}
 	return former
 }
 
