@@ -266,6 +266,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The status counted a gateway that refused connections](starting-gateway-counted.md)
 - [The status misjudged whether saves work](status-misjudges-saves.md)
 - [The status treated data groups as allocations of their own](status-of-data-groups.md)
+- [The status said that no current file needs a renamed, lost file's content](status-notice-denies-need.md)
 - [The status never named the lost files of a large allocation](status-search-timed-out.md)
 - [The status kept an old capacity, and a loss that no longer mattered](status-of-space-and-losses.md)
 - [The status ignored different hashes of a recently written allocation](status-skips-active-hashes.md)

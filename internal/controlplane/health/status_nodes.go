@@ -168,7 +168,8 @@ func (b *statusBuilder) checkRepair() {
 		if file.Kind == api.KindSnapshotFile {
 			nextStep = fmt.Sprintf("snapshot %q lacks this file; the finding becomes a notice once no snapshot keeps it", file.Snapshot)
 		} else if file.Kind != api.KindCurrentFile {
-			nextStep = "no current file needs this content; the finding ends when it expires, which a shorter --retention brings forward"
+			nextStep = "resolve any finding about a current file first, because a renamed or copied file can have this content; " +
+				"otherwise the finding ends when the content expires"
 		}
 		severity := api.HealthDegraded
 		if file.Kind == api.KindEarlierVersion {
