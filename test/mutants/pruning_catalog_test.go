@@ -43,6 +43,12 @@ var _ = registerMutants([]mutant{
 	{"readable-former-files-delay-deletion", "internal/node/gc.TestDeletionOfTheLastRenamedFileFreesSpaceWithoutThreeMembers", []edit{
 		{"node/gc/kept_files.go", "former.confirmed < cluster.DataCount", "former.confirmed < SuccessorQuorum"},
 	}},
+	{"deleted-file-counts-as-former", "internal/node/gc.TestDeletedFileIsNoFormerFile", []edit{
+		{"replication/history/successors.go", "IsBlobShared(f.reader, f.keys.allocation, extent.Blob.ID)", "true"},
+	}},
+	{"moved-file-counts-as-replacement", "internal/node/gc.TestDeletedSnapshotKeepsNoUnchangedRenamedFileWithoutThreeMembers", []edit{
+		{"replication/history/successors.go", "!slices.Equal(file.Extents, movedExtents)", "len(movedExtents) >= 0"},
+	}},
 	{"prune-ignores-replacement", replacedRenameTest, []edit{
 		{"replication/history/moved_files.go", " || a.hasReplacement(old)", ""},
 	}},

@@ -321,6 +321,19 @@ func TestReplacedOrDeletedLostFileHoldsNoLaterVersionsOfItsPath(t *testing.T) {
 	require.Zero(t, f.getState().KeptFileCount)
 }
 
+// A former file costs a check of its holders and, if it lacks some, a search of all references.
+func TestDeletedFileIsNoFormerFile(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.KillNodes(8, 9, 10)
+	f.client.Put("draft", "deleted")
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "draft"})
+	f.client.Put("draft", "current")
+	f.Clock.Advance(time.Minute)
+	kept, isFound := history.FindKeptPath(f.Nodes[responsibleNode].Store, f.client.Allocation, "draft", f.getState().Horizon)
+	require.True(t, isFound)
+	require.Nil(t, kept.Former)
+}
+
 // Each prune of a spread allocation keeps the replaced files, and each rotation leaves a former file.
 func TestRotatedFilesOfASpreadAllocationAreReleased(t *testing.T) {
 	f := newSpreadFixture(t, spreadUploadTimeout)

@@ -231,6 +231,17 @@ func TestDeletedSnapshotReleasesARenamedAndDeletedFileWithoutThreeMembers(t *tes
 	f.requireFragmentCount(time.Minute, 0)
 }
 
+// The file at the target has the pinned content, so it is no replacement.
+func TestDeletedSnapshotKeepsNoUnchangedRenamedFileWithoutThreeMembers(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.renameUneditedPinnedFile()
+	f.KillNodes(8, 9, 10)
+	f.deleteSnapshot("first")
+	f.Clock.Advance(5 * time.Minute)
+	require.Zero(t, f.getState().KeptFileCount)
+	require.Zero(t, f.getState().Snapshots.EndedCount)
+}
+
 // The pinned version names the target of the first rename, which has no file.
 func TestKnownBugDeletedSnapshotProtectsNoReplacementOfAFileThatWasRenamedTwice(t *testing.T) {
 	f := newFixture(t, time.Second)
