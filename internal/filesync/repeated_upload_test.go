@@ -2,6 +2,7 @@ package filesync
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -127,7 +128,7 @@ func testRepeatedUploadRestoresNoDeletedDirectory(f *treeFixture) {
 // The command is killed before its first write. Other jobs then store a file in one of its directories, and the marker of another.
 func testRepeatedUploadStoresPendingDirectories(f *treeFixture) {
 	f.storeFiles("other", "notes")
-	names := []string{"empty/", "shared/", "used/"}
+	names := []string{"emptied/", "empty/", "shared/", "used/"}
 	for _, name := range names {
 		require.NoError(f, os.Mkdir(filepath.Join(f.directory, name), 0o700))
 	}
@@ -141,6 +142,14 @@ func testRepeatedUploadStoresPendingDirectories(f *treeFixture) {
 	require.ErrorIs(f, err, context.Canceled)
 	f.requireNotStored("empty/")
 	require.NoError(f, os.WriteFile(recordPath, intents, 0))
+	f.storeFiles("", "emptied/frame")
+	_, err = f.allocation.DeletePrefix(f.Context(), "tree/emptied/")
+	require.NoError(f, err)
+	options := f.makeOptions(plan.Policy{IsUpload: true}, nil)
+	options.IsDryRun = true
+	summary, err := runTransfer(f.Context(), f.allocation, f.directory, "tree", options)
+	require.NoError(f, err)
+	require.Contains(f, fmt.Sprint(summary.Changes), "tree/emptied/", "the deletion of the prefix included no marker")
 	f.storeFiles("", "shared/", "used/frame")
 	require.Zero(f, f.transferTree(plan.Policy{IsUpload: true}, nil))
 	for _, name := range names {

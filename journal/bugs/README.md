@@ -456,3 +456,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A copy ended early after appends on two mounts](copy-after-two-appends-is-short.md)
 - Partly open: [A locked append after a truncation reported an offset behind the earlier end](locked-append-counts-from-earlier-end.md)
 - Open: [A lock's holder misses its mapped write through its other descriptor](open-other-descriptor-misses-mapped-write.md)
+- [After a killed `put -r`, `--dry-run` omitted a directory that the repetition stores](dry-run-omitted-pending-directory.md)

@@ -83,6 +83,9 @@ func (u *Upload) findDeletedCreations(
 		}
 		for _, operation := range record.Operations {
 			for _, change := range operation.Changes {
+				if change.Kind == "delete-prefix" {
+					continue // Its path is that of the directory's marker, which need not have existed.
+				}
 				if file := repeated[change.Path]; file != nil && operation.FileCount > 0 && record.Version > file.Intent.GetCreationBase() {
 					deleted = append(deleted, file)
 					delete(repeated, change.Path)
