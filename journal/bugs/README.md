@@ -346,7 +346,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [`get -r --force` replaced a local save that was made after it began](forced-download-replaced-later-save.md)
 - [`get -r --no-record` replaced a working copy's edit without the trash](download-without-record-skipped-trash.md)
 - [`put` without a final slash hid a directory](put-hid-directory.md)
-- [`put -r` brought back a deleted directory that had no marker](upload-restored-unmarked-directory.md)
+- Partly open: [`put -r` brought back a deleted directory that had no marker](upload-restored-unmarked-directory.md)
 - [`get -r` stopped at one unavailable file](download-stopped-at-unavailable-file.md)
 - [`watch` reported a copy of an earlier version as one of the current file](watch-misreported-version-copy.md)
 - [A client's close hid up to 50 ms of its request's age](close-advanced-arrival-time.md)

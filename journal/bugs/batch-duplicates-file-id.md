@@ -10,4 +10,6 @@ Found by an independent test of the Go client, by a model.
 
 **Rejected.** A check by the members would also cover earlier clients, but changes how a batch is applied, and so needs a new format. Files that already share an ID keep it until one is put again.
 
+**Left.** The successor has a new ID despite its condition (`testKnownBugPutAfterARenameInItsBatchGetsANewFileID`). A rename keeps the ID, and two files cannot share one.
+
 **Test.** `BatchKeepsFileIDsUnique` in `client`, which failed before. The fix costs nothing.

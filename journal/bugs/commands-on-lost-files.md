@@ -27,7 +27,7 @@ With `--force`, content that a comparison cannot download counts as different. `
 
 ## Open: the dry run of a restore
 
-`cli_restore_dry_run_succeeds_for_lost_content`: the dry run reads only metadata and succeeds, and the restore exits with 4 and changes nothing.
+`cli_restore_dry_run_succeeds_for_lost_content`: the dry run reads only metadata and succeeds, and the restore exits with 4 and changes nothing (`testKnownBugDryRunOfARestoreIgnoresLostContent`).
 
 **An attempt, not merged.** The dry run downloaded each file that it would restore, 8 at a time. In the tester's script, both commands then failed alike.
 For the tree above, it took 0.16, 0.23 and 0.33 s instead of 0.04, 0.04 and 0.06 s, and the restore itself 0.04 s. A restore transfers no content to the client, so the preview of a large one would take hours on a slow link, without any fault.

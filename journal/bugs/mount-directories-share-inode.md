@@ -21,7 +21,7 @@ The successor cannot know of the rename from anything at its own path, so equal 
 
 So it helped in one order of three. In two, a mere `stat` had changed the allocation, and the successor outlasted its files. It is not merged.
 
-**Left.** If the kernel has forgotten the first directory, the second shows its number.
+**Left.** The numbers differ between mounts (`testKnownBugSuccessorOfARenamedDirectoryHasUnequalInodes`). If the kernel has forgotten the first directory, the second shows its number.
 
 **Test.** `TestFiles/DirectoryInodes`, which failed before.
 

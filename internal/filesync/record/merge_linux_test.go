@@ -102,3 +102,15 @@ func TestFreshCopyWithoutTimesArrivesWithItsMarker(t *testing.T) {
 	syscalltest.DisableSystemCall(t, unix.SYS_STATX)
 	require.Zero(t, readMerge(t, copied))
 }
+
+// exfat-fuse reports the modification time as the change time, so the latter never follows the former.
+func TestKnownBugArrivalNeedsAChangeTime(t *testing.T) {
+	syscalltest.DisableSystemCall(t, unix.SYS_STATX)
+	source := createMarkedStore(t)
+	target := copyStore(t, source)
+	require.NoError(t, source.saveUpdates(nil))
+	mirrorStore(t, source, target)
+	modifiedAt := time.Now().Add(time.Hour)
+	require.NoError(t, os.Chtimes(getStorePath(target.directory, databaseName), modifiedAt, modifiedAt))
+	require.Zero(t, readMerge(t, target), "the bug is fixed: remove the known issue")
+}
