@@ -85,36 +85,44 @@ A fourth model read these two commits, and ran the named tests and mutants.
 *Sound* means that a real attempt failed, or that no complete fix is possible. *Fix left* means that one is untried, even if it costs availability or compatibility.
 An earlier verdict of that kind led to the fixes of [merged working copies](bugs/merged-working-copies.md), [large directories' times](bugs/mount-large-directory-time.md), and parts of several cases below.
 
-These are the rows of the first two tables of [known issues](../README.md#known-issues):
+These are the rows of the first two tables of [known issues](../README.md#known-issues), in their order. A later model read each one again beside its entry:
 
 | Case | Argument | Verdict |
 |---|---|---|
 | A proxy's copy of a C++ SDK write, after a save from the same machine | [Two forked jobs send the same bytes](bugs/prompt-copy-of-cpp-attempt.md) | Sound since a real attempt. A delay until the second of the signature ends closed the case, but slowed plain pyarrow jobs that reuse a key 10 to 50 times |
-| A gateway is lost after a first attempt | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fixed since** for a crash, with a 500, and for a rolling restart, with a handover. **Fix left** for a stop of all gateways: the last could store its attempts on its disk. Sound beyond 2 minutes, as a delayed write |
-| A renamed, lost file and a deleted snapshot | [The prune records one rename, and format 3 none](bugs/rename-released-readable-version.md) | Fixed for one rename, also if its target is replaced. **Fix left** for a second rename before the replacement, with a reverse index, and for a batch of format 3, whose record the prune could decode. Sound for a rename that expired in format 3, and for a member with the earlier release |
-| A merge into a younger working copy | [A fresh copy has the same order of times](bugs/open-merge-into-younger-copy.md) | Fixed for an edit in that copy, by the birth time of the marker. For an earlier edit, the attempt caused false conflicts in fresh copies |
+| A repetition after all gateways have stopped | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fix left:** the last gateway could store its attempts on its disk. Sound for an earlier release, and beyond 2 minutes, as a delayed write |
+| A merge into a copy that is younger than its edit | [A fresh copy has the same order of times](bugs/open-merge-into-younger-copy.md) | Sound, after a real attempt, which caused false conflicts in fresh copies |
+| A merge without birth times or change times | [A fresh copy has the same order of times](bugs/merge-without-birth-times.md) | Sound for a younger or unrelated copy, after a partial fix. **Fix left** for exfat-fuse, where none was tried: a foreign update could count as an arrival, at the cost of false conflicts in each fresh copy |
+| `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
 | An unlocked mapped write counts for a lock's holder | [No request names the writer of a page](bugs/mount-mapped-write-has-another-writer.md) | Sound since an attempt by the model that gave this verdict. It refused the holder's own write beside an idle mapping |
 | A hidden editor that deletes first | [A removal names no lock owner](bugs/mount-other-pid-namespace-shares-base.md) | Sound since an attempt by the model that gave this verdict. It refused a plain `rm` after a reload in 9 of 10 runs |
-| `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
+| A deletion before a rename loses a pruned save | [None was tried](bugs/mount-deletion-before-rename.md) | **Fix left:** the mount could refuse the kernel's repetition of the rename, which would report the loss. Preventing it needs the deletion to keep that version |
 | ffmpeg's frames are reordered | [They equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound for a proxy, after measurements, and for a pause, after [a partial fix](bugs/frame-at-paused-gateway.md). The round trip already [bounds the error of unequal clocks](gateways-ask-each-other.md) |
 | `put -` as PID 1 misses an early signal | [A discarded signal leaves no trace](bugs/open-early-signal-misses-pid-1.md) | Sound. Only refusing every stream as PID 1 would prevent it |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
+| A deleted file at a lost file's former path | [An attempt in the collector missed it](bugs/open-former-path-releases-readable-version.md) | **Fix left:** the prune could mark the renames of each deleted path, which changes a replicated rule. Only the deletion has a test; the batch is known by reading |
+| A snapshot's file is renamed twice and replaced | [The prune records one target](bugs/rename-released-readable-version.md) | **Fix left:** a reverse index of the targets. Three options were rejected without being built |
+| A lost file was renamed before cluster version 4 | [Format 3 records no rename](bugs/rename-released-readable-version.md) | Sound for a rename that has expired, and for a member with the earlier release. **Fix left** for a batch, whose record the prune could decode |
 | Disjoint locked ranges conflict | [A rebase caused three losses, and was reverted](bugs/open-mount-disjoint-ranges-conflict.md) | Sound, after a real attempt. It is a refusal |
-| A lock beside unsaved changes keeps the earlier size | [None](bugs/mount-unrefreshed-lock-keeps-size.md) | **Fixed since.** The lock gets `ESTALE`, since the save must conflict |
+| An open before the first `flock` is a read | [No read of an empty or cached file reaches the mount](bugs/mount-open-before-lock-is-a-read.md) | Sound for an empty file since an attempt by the model that gave this verdict: it lost a save after `fstat`. **Fix left** for a cached file, at the cost of direct I/O for every open |
+| A truncation of an empty file beside its lock's holder | [None was tried](bugs/locked-save-conflicts-after-quorum-loss.md) | **Fix left:** it could store no content version, like the creation of a name that is taken |
+| A timed-out save that sets a time | [The mount recognizes a save by its own time](bugs/mount-timed-out-save-is-a-conflict.md) | **Fix left:** an operation ID that the mount chooses would be exact. None was tried |
+| A renamed file is reported as pruned | [None was tried](bugs/mount-intact-file-reported-as-pruned.md) | **Fix left:** the mount could ask whether a file still refers to the blob, or wait in this case |
+| An overlapped truncation diverts appends | [They share its edit](bugs/mount-refused-truncation-diverts-log.md) | An attempt by the model that gave this verdict missed `: >log`, and gave a reader a wrong size. **Fix left** in part: a save at the truncating handle's release could shorten the interval |
+| `put -r` stores a directory that both sides emptied | [The record lacks the directory's permissions](bugs/upload-restored-unmarked-directory.md) | Sound, after two attempts by the model that gave this verdict. One missed most orders of commands, and both dropped a changed directory |
 | An unlock skips the mapping of a shortened file | [An invalidation can discard the smaller size](bugs/open-mount-unlock-skips-shortened-mapping.md) | Sound since a further attempt. A lock file's lock that lasted until the mapped file's own unlock deadlocked programs that map nothing |
+| A position counts from a log's earlier end | [The reply to a write has only a length](bugs/locked-append-counts-from-earlier-end.md) | Sound, after a real attempt, which missed a log that was opened again |
+| Another descriptor misses a mapped write | [The kernel reports no store to a mapping](bugs/open-other-descriptor-misses-mapped-write.md) | Sound, after a real attempt, which repaired one case in four |
 | A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | Sound, after a real attempt that narrowed it |
 | An unlock publishes an unrelated file | [A lock file and its data make the same calls](bugs/open-mount-unlock-publishes-unrelated-file.md) | Sound, after a partial fix |
 | Cached pages outlast a lock on a replaced file | [Only failing the lock would prevent it](bugs/mount-broken-lock-reads-later-version.md) | Sound since two attempts. `ESTALE` for the other process's reads killed it with `SIGBUS`, and dropping its pages left a race |
 | `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | Sound for every refusal: the entry shows that each breaks a released promise, even if it is limited to ambiguous versions. A history that starts above its predecessor's needs a format of its own, and was not built |
-| A repeated `put -r` restores a directory | [None was tried](bugs/repeated-put-restored-directory.md) | Fixed since: the creation of a directory has an intent |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
+| An edit in the second of its fetch, after `tar` | [None was tried](bugs/open-truncated-time-is-a-conflict.md) | **Fix left:** times without a fraction could be compared in whole seconds. That would miss a backup from the second of the fetch |
+| Concurrent moves give a name two types | [None was tried](bugs/names-with-several-types.md) | **Fix left:** the write could require the absence of the other types. A directory without a marker needs a condition on a prefix |
 | A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. Sound for the directory since an attempt: a marker that was stored at the collision helped in one order of lookups out of three |
-| An open before the first `flock` is a read | [No read of an empty or cached file reaches the mount](bugs/mount-open-before-lock-is-a-read.md) | Sound for an empty file since an attempt by the model that gave this verdict: it lost a save after `fstat`. **Fix left** for a cached file, at the cost of direct I/O for every open |
-| An overlapped truncation diverts appends | [They share its edit](bugs/mount-refused-truncation-diverts-log.md) | An attempt by the model that gave this verdict missed `: >log`, and gave a reader a wrong size. **Fix left** in part: a save at the truncating handle's release could shorten the interval |
-| `put -r` stores a directory that both sides emptied | [None was tried](bugs/upload-restored-unmarked-directory.md) | **Fix left,** and not built: `get -r --delete` could remove the empty parents of a file that both sides have deleted, as it does after its own deletions. No content is lost |
-| A creation in the successor of a directory without a marker | [It replaces nothing](bugs/mount-unmarked-working-directory-follows-name.md), and no fix was tried | **Fixed since,** by the model that gave this verdict |
-| A refused rename stores a marker | [None](promise-review.md#exceptions) | **Fixed since.** [The marker and the rename are one operation](bugs/mount-refused-rename-stores-marker.md) |
-| The status names no file after a search of 2 s | [A search reads all files](bugs/status-search-timed-out.md) | Fixed from the end of the first search, which continues in the background. **Fix left** before that: a finding could say that it runs |
+| The status names no file during its first search | [A search reads all files](bugs/status-search-timed-out.md) | Sound for the names. **Fix left** for the silence: a finding could say that the search runs |
+| `restore --dry-run` ignores lost content | [A download took 4 to 6 times as long](bugs/commands-on-lost-files.md) | That attempt was real. **Fix left:** a check of the stripes that neither downloads nor rebuilds them |
 
 These are the rows of the [fault model](../docs/guarantees.md#fault-model):
 
