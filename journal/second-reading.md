@@ -90,7 +90,8 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | Case | Argument | Verdict |
 |---|---|---|
 | A proxy's copy of a C++ SDK write, after a save from the same machine | [Two forked jobs send the same bytes](bugs/prompt-copy-of-cpp-attempt.md) | Sound since a real attempt. A delay until the second of the signature ends closed the case, but slowed plain pyarrow jobs that reuse a key 10 to 50 times |
-| A repetition after all gateways have stopped | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fix left:** the last gateway could store its attempts on its disk. Sound for an earlier release, and beyond 2 minutes, as a delayed write |
+| A repetition after all gateways have stopped | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fix left:** the last gateway could store its attempts on its disk, and a gateway's own question could make it [owe a handover](bugs/open-gaps-of-lost-attempts.md). Sound for an earlier release, and beyond 2 minutes, as a delayed write |
+| A repetition after a pruned deletion, or a rename of another's save | [None was tried](bugs/open-gaps-of-lost-attempts.md) | **Fix left** for both: the members could keep deletions for 2 minutes, and the gateway could follow renames through the log |
 | A merge into a copy that is younger than its edit | [A fresh copy has the same order of times](bugs/open-merge-into-younger-copy.md) | Sound, after a real attempt, which caused false conflicts in fresh copies |
 | A merge without birth times or change times | [A fresh copy has the same order of times](bugs/merge-without-birth-times.md) | Sound for a younger or unrelated copy, after a partial fix. **Fix left** for exfat-fuse, where none was tried: a foreign update could count as an arrival, at the cost of false conflicts in each fresh copy |
 | `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
@@ -101,6 +102,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | `put -` as PID 1 misses an early signal | [A discarded signal leaves no trace](bugs/open-early-signal-misses-pid-1.md) | Sound. Only refusing every stream as PID 1 would prevent it |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
 | A deleted file at a lost file's former path | [An attempt in the collector missed it](bugs/open-former-path-releases-readable-version.md) | **Fix left:** the prune could mark the renames of each deleted path, which changes a replicated rule. Only the deletion has a test; the batch is known by reading |
+| An empty file is renamed from a lost file's former path | [The prune takes that for a deletion](bugs/open-former-path-releases-readable-version.md) | **Fix left:** the same change of the prune, which was not built |
 | A snapshot's file is renamed twice and replaced | [The prune records one target](bugs/rename-released-readable-version.md) | **Fix left:** a reverse index of the targets. Three options were rejected without being built |
 | A lost file was renamed before cluster version 4 | [Format 3 records no rename](bugs/rename-released-readable-version.md) | Sound for a rename that has expired, and for a member with the earlier release. **Fix left** for a batch, whose record the prune could decode |
 | Disjoint locked ranges conflict | [A rebase caused three losses, and was reverted](bugs/open-mount-disjoint-ranges-conflict.md) | Sound, after a real attempt. It is a refusal |
