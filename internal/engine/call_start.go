@@ -178,6 +178,7 @@ func (c Call) BeginWriteAfterCrash(ctx context.Context, path string, from time.T
 }
 
 // findRecentSaveByOthers returns the version of the file at path, or 0 if that is absent, precedes from, or has the handle's author.
+// It follows that author's renames to the save.
 func (c Call) findRecentSaveByOthers(ctx context.Context, id cluster.AllocationID, path string, from time.Time) (uint64, error) {
 	read, err := c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path, HasRange: true}})
 	if err != nil || read.Answer.File == nil {
@@ -185,17 +186,54 @@ func (c Call) findRecentSaveByOthers(ctx context.Context, id cluster.AllocationI
 	}
 	file := read.Answer.File
 	now, err := c.engine.readGroupTime(ctx, id)
-	if err != nil || file.Time < now.Add(-time.Since(from)).UnixNano() {
+	if err != nil {
 		return 0, err
 	}
-	query := history.Query{Kind: history.QueryLog, Path: path, AtVersion: true, Version: file.Version, Limit: 1, WithoutAttributes: true}
-	if read, err = c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: query}); err != nil {
-		return 0, err
+	earliestTime, currentVersion := now.Add(-time.Since(from)).UnixNano(), file.Version
+	// A rename by the handle's author may have moved another author's save. A longer chain counts as if it had.
+	const maxRenameCount = 16
+	for range maxRenameCount {
+		if file == nil || file.Time < earliestTime {
+			return 0, nil
+		}
+		query := history.Query{Kind: history.QueryLog, Path: path, AtVersion: true, Version: file.Version, Limit: 1, WithoutAttributes: true}
+		if read, err = c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: query}); err != nil {
+			return 0, err
+		}
+		log := read.Answer.Log
+		if len(log) != 1 || log[0].Batch.Version != file.Version || !isOnlyAuthor(&log[0], path, c.author) {
+			break
+		}
+		source := findRenameSource(&log[0], path)
+		if source == path {
+			return 0, nil
+		}
+		query = history.Query{Kind: history.QueryFile, Path: source, HasRange: true, AtVersion: true, Version: file.Version - 1}
+		if read, err = c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: query}); err != nil {
+			return 0, err
+		}
+		if read.Answer.Status == history.StatusVersionPruned {
+			break
+		}
+		path, file = source, read.Answer.File
 	}
-	if log := read.Answer.Log; len(log) == 1 && log[0].Batch.Version == file.Version && isOnlyAuthor(&log[0], path, c.author) {
-		return 0, nil
+	return currentVersion, nil
+}
+
+// findRenameSource returns what path was called before the renames in entry.
+func findRenameSource(entry *history.LogEntry, path string) string {
+	for index := min(len(entry.Batch.Operations), len(entry.Results)) - 1; index >= 0; index-- {
+		if result := &entry.Results[index]; result.Status != history.StatusOK || result.Duplicate {
+			continue
+		}
+		for _, change := range slices.Backward(entry.Batch.Operations[index].Changes) {
+			suffix, hasPrefix := strings.CutPrefix(path, change.Path)
+			if hasPrefix && (change.Kind == history.ChangeRenamePrefix || (change.Kind == history.ChangeRename && suffix == "")) {
+				path = change.Source + suffix
+			}
+		}
 	}
-	return file.Version, nil
+	return path
 }
 
 // isOnlyAuthor reports whether author has made all of the changes in entry that name path or a prefix of it, and at least one.

@@ -211,7 +211,8 @@ func TestRepetitionAfterOrderlyRestarts(t *testing.T) {
 		f.mustPut("draft/file", makeData(3))
 		f.renameDirectory("draft/", "own-directory/")
 		f.withNewKey().mustPut("draft/file", makeData(3))
-		f.renameDirectory("draft/", "renamed-save/")
+		f.renameDirectory("draft/", "review/")
+		f.renameDirectory("review/", "renamed-save/")
 		other.storeSavesOfAColleague()
 		hadCrashEvidence, stopTime := f.isOwnFileRefused(), time.Now()
 		f.stopGateway("gateway-0")
@@ -226,19 +227,11 @@ func TestRepetitionAfterOrderlyRestarts(t *testing.T) {
 	// These successes prove that the rule for a crash has caused none of the refusals.
 	f.asAttempt(2).mustPut("own", makeData(2))
 	f.asAttempt(2).mustPut("own-directory/file", makeData(2))
-	t.Run("renamed-save", func(t *testing.T) {
-		subtest := *f
-		subtest.T = t
-		testKnownBugRepetitionReplacesASaveThatItsAccessKeyHasRenamed(&subtest)
-	})
+	_, err := f.asAttempt(2).put("renamed-save/file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
 	cluster.Start("gateway-0")
 	// A slow answer of the new process causes a transient refusal. Evidence of a crash would last for 2 minutes.
 	require.Eventually(t, func() bool { return !f.isOwnFileRefused() }, time.Minute, 50*time.Millisecond)
-}
-
-func testKnownBugRepetitionReplacesASaveThatItsAccessKeyHasRenamed(f *fixture) {
-	f.asAttempt(2).mustPut("renamed-save/file", makeData(2))
-	f.Skip("known bug: only the author of the rename counts, so the repetition replaces another access key's recent save")
 }
 
 // Each part has only one source of evidence.

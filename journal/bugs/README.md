@@ -378,6 +378,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A gateway's pause in one test failed the next](flaky-test-after-gateway-pause.md)
 - [A proxy's prompt copy of a write by the SDK for C++ replaced another client's save](prompt-copy-of-cpp-attempt.md)
 - [The repetition of an attempt that a lost gateway had received replaced a save](repetition-of-lost-attempt.md)
+- [A repetition replaced another access key's save that its own key had renamed](repetition-replaced-renamed-save.md)
 - Open: [The removal of a running gateway fails repetitions with 500](open-gateway-removal-counts-as-crash.md)
 - Open: [A repetition of a lost attempt can still replace a change](open-gaps-of-lost-attempts.md)
 - [A gateway's prompt restart hid its crash](prompt-restart-hid-crash.md)

@@ -2,13 +2,12 @@
 
 Status: open
 
-A tester, a model, found it with boto3 on separate processes, in a test of [the handover](repetition-of-lost-attempt.md). The first three losses are older than that change. No fix for them was built; these are the arguments.
+A tester, a model, found it with boto3 on separate processes, in a test of [the handover](repetition-of-lost-attempt.md). The first two losses are older than that change. No fix for them was built; these are the arguments.
 
 | Trigger | Cause | Why it stays | Test |
 |---|---|---|---|
 | A gateway crashes in its first second and stays down (3 of 3 runs) | Only an answer to a peer's poll makes it owe a handover | Its own question could count too. But the peer's connection to a process that has just started may still be down, and that silence would count as a crash in each rolling restart | `TestKnownBugCrashBeforeTheFirstPollLeavesNoEvidence` |
 | After a crash, the retention 0 prunes a deletion (4 of 4) | Below the horizon, a deleted key equals one that has never existed | A refusal would also hit every new key of such a bucket. The members would have to keep deletions for 2 minutes | `TestS3/pruned-deletion-after-crash` |
-| The caller's access key renames the directory of another's save (2 of 2) | Only the author of the file's last version counts, which is the rename | Refusing each renamed file fails a client that renames its own. A fix is possible: follow the log through each rename to the save. That is no small change | `TestRepetitionAfterOrderlyRestarts/renamed-save` |
 
 Two more follow from reading the code, and have no test. If every try of a handover is delayed, a deletion or a save with the same access key within that delay is unprotected.
 And a crash without the file `running` is forgotten if the successor stops in order before any repetition has asked it.
