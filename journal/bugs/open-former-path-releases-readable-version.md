@@ -35,4 +35,4 @@ The tests are `TestSecondRenameFromTheFormerPathOfALostFileReleasesNoEarlierVers
 - The path has no file when the version expires or is checked, and its last file was deleted: `TestKnownBugDeletionAtTheFormerPathOfALostFileReleasesItsEarlierVersion`. The prune would have to search and mark the renames of each deleted path, which was not built.
 - By reading: a batch that renames the file and stores the new one leaves no gap. A rename that follows over 16 more versions, all of them lost, can be beyond the search. A version that only a snapshot has kept is not protected once the renamed file's entry at that path is released.
 - The later file is empty, and is renamed before the version expires: `TestKnownBugRenameOfAnEmptyFileAtTheFormerPathReleasesTheEarlierVersion`. It shares no content, so the prune takes its rename for a deletion, before the collector sees the path. That needs the same replicated change, which was not built.
-- A former file that 6 or 7 members confirm protects nothing once the last file lacks holders and is deleted at its target. By reading, the release of such a path also continues beyond the 64 KiB that were searched.
+- A former file that 6 or 7 members confirm protects nothing once the last file lacks holders and is deleted at its target: `TestKnownBugDeletionOfALaterRenamedFileReleasesTheEarlierVersionOfAFileOnSevenMembers`. By reading, the release of such a path also continues beyond the 64 KiB that were searched.

@@ -419,3 +419,22 @@ func TestKnownBugRenameOfAnEmptyFileAtTheFormerPathReleasesTheEarlierVersion(t *
 	// With a fix, the earlier version stays, and the count is 2.
 	f.requireFragmentCount(5*time.Minute, 1)
 }
+
+// Beside a last file with fewer than SuccessorQuorum holders, a former file counts only with fewer than cluster.DataCount.
+func TestKnownBugDeletionOfALaterRenamedFileReleasesTheEarlierVersionOfAFileOnSevenMembers(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("draft", "old")
+	version := f.getState().Head.Version
+	f.KillNodes(8, 9, 10)
+	for _, target := range []string{"first", "second"} {
+		f.client.Put("draft", target)
+		f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: target})
+	}
+	f.requireFragmentCount(5*time.Minute, 3)
+	f.requireEarlierContent("draft", version, "old")
+
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "second"})
+	// With a fix, the earlier version stays until "first" has 8 holders, and the count is 2.
+	f.requireFragmentCount(5*time.Minute, 1)
+	require.Equal(t, "first", f.client.Get("first"))
+}
