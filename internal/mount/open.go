@@ -36,7 +36,7 @@ type fileHandle struct {
 	handleBase
 	hasWritten bool
 	flockType  uint32
-	// mayHaveWrittenPages means that a mapped write, which names no writer, may have been that of the handle.
+	// mayHaveWrittenPages means that an unsaved or refused mapped write, which names no writer, may have been that of the handle.
 	mayHaveWrittenPages bool
 	// isUnrefreshed means that the last lock did not find the file under its name. It may have other content under a new one.
 	isUnrefreshed bool

@@ -146,7 +146,14 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 		f.runLocked(func() { e.isFenced = true })
 	}
 	if err == nil {
-		f.runLocked(func() { err = n.failure })
+		f.runLocked(func() {
+			if err = n.failure; err == nil {
+				// All mapped writes so far are stored under the name, so a later conflict has none of them.
+				for _, h := range n.handles {
+					h.mayHaveWrittenPages = false
+				}
+			}
+		})
 		return err
 	}
 	f.runLocked(func() {

@@ -8,4 +8,6 @@ Found by an independent test, by a model.
 
 **Fix.** Each handle that may have made a mapped write gets the conflict, and an unlock finds its lock by the node too. Test: `testEachMappingGetsConflict`.
 
+At first that mark was never cleared, and a tester found that an idle descriptor got `ESTALE` for a later conflict without a mapped write. Each successful save now clears it. Test: `testSavedMappingGetsNoLaterConflict`.
+
 **Cost.** The kernel reports no mapping. So after such a conflict, a process that only has the file open for reading and writing on that mount gets `ESTALE` too, at its `fsync`, exclusive unlock and `close`.

@@ -51,3 +51,15 @@ func testEachMappingGetsConflict(t *testing.T, f *fixture) {
 	mapping[0] = 'X'
 	require.ErrorIs(t, lockRange(file, unix.F_UNLCK, 0, 1), syscall.ESTALE)
 }
+
+func testSavedMappingGetsNoLaterConflict(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("old"))
+	idle, writer := f.first.openFile("file", os.O_RDWR), f.first.openFile("file", os.O_RDWR)
+	mapping := mapFile(t, writer, 1)
+	mapping[0] = 'X'
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	writeText(t, writer, "out")
+	f.PutFile("file", []byte("new"))
+	require.ErrorIs(t, writer.Sync(), syscall.ESTALE)
+	require.NoError(t, idle.Close())
+}
