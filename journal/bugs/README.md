@@ -451,6 +451,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A marker that could not be renamed hid a merge, or made each edit a conflict](marker-was-not-replaced.md)
 - Partly open: [`put -r` and `restore --dry-run` took a lost file for an intact one](commands-on-lost-files.md)
 - [A lock that waited during a conflict read the conflict copy](waiting-lock-reads-conflict-copy.md)
+- Open: [`flock FILE COMMAND` fails after the previous holder's conflict](open-waiter-refused-after-conflict.md)
 - Partly open: [A merge into a working copy on a mount replaced a colleague's save](merge-without-birth-times.md)
 - [A mapped write that was only in a conflict copy was confirmed](mapped-write-in-conflict-copy-is-confirmed.md)
 - [An extension under a lock did not reach the holder's other descriptor](extension-misses-other-inode.md)

@@ -29,6 +29,8 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugAppendPosition": testKnownBugPositionAfterAppendCountsFromEarlierEnd,
 
 	"KnownBugMappedWrite": testKnownBugOtherDescriptorMissesMappedWrite,
+
+	"KnownBugRefusedWaiter": testKnownBugWaiterIsRefusedAfterTheHoldersConflict,
 }
 
 func testKnownBugSuccessorOfARenamedDirectoryHasUnequalInodes(t *testing.T, f *fixture) {
@@ -102,4 +104,17 @@ func testKnownBugOtherDescriptorMissesMappedWrite(t *testing.T, f *fixture) {
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	require.Equal(t, "2", readStart(later))
 	t.Skipf("expected failure: the mapping has 2, and the other descriptor reads %s", content)
+}
+
+// testKnownBugWaiterIsRefusedAfterTheHoldersConflict has a waiter that never reads through its descriptor, like flock(1).
+func testKnownBugWaiterIsRefusedAfterTheHoldersConflict(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("old"))
+	holder := f.first.openFile("file", os.O_RDWR)
+	require.NoError(t, lockFile(holder, unix.LOCK_EX))
+	waiter, result := f.first.openFile("file", os.O_RDONLY), make(chan error, 1)
+	go func() { result <- lockFile(waiter, unix.LOCK_EX) }()
+	writeText(t, holder, "out")
+	f.second.writeFile("file", "new")
+	require.ErrorIs(t, holder.Close(), unix.ESTALE)
+	require.ErrorIs(t, <-result, unix.ESTALE, fixedBugMessage)
 }
