@@ -155,3 +155,22 @@ A quarter of the time on one pinned, shared core gave the process only 10% of th
 Unpinned and in its own session, the same signals left it 16% of a core, and it passed twice in two, after about 400 s. So the process was saturated, and the test is unchanged.
 
 Two of those failures had "completed no read for 3s". By reading, `monitorProgress` abandons each read after 1 s, so a controller whose reads all take longer counts as hung. That is only a refusal, and no change was tried.
+
+## A search for what stalls every sync
+
+No test calls `sync`, freezes a filesystem or writes several GB in CI. But `get -r` calls `syncfs`, and the machine kept dirty pages, such as those of Go's build cache, for 10 minutes.
+One to six threads timed an `fdatasync` of 4 KiB beside each suspect, on ext4 without a journal and with `discard`, at load averages of 280 to 440. Each row is one run.
+
+| Suspect | Its duration, s | Slowest `fdatasync`, s |
+|---|---|---|
+| `syncfs` of 1.1, 3.1 and 5.5 GiB of dirty pages | 3.5, 3.6, 5.0 | 0.47, 0.18, 0.27 |
+| Deleting 8.8 GiB in large files | 5.1 | 0.18 |
+| Deleting 51,200 small files | 10.9 | 0.21 |
+| The mutants at the lowest priority, which could hold a kernel lock while they starve | 100 | 0.14 |
+
+The three tests share a process, so a stall of that one was a suspect too. In a run of the whole package with `-race`, its latest timer was 0.47 s late.
+And `TestRollingUpgradeFailsNoRequest` passed although its process was stopped three times for 4.5 s.
+So no cause was found in CI, and nothing was changed. The virtual machine's host remains a suspect, which cannot be observed from within.
+
+One run of `TestPromisesHoldUnderFaults` with `-race` had 21 refusals of reads and copies after about 5 s, and no wrong answer, while other work saturated the CPU and the host withheld up to a third of it.
+Successful writes to all allocations then took up to 6 s without any fault, and the injector's slowest sync 0.64 s. The refusals that the report shows [waited for such a write](bugs/read-beside-slow-rounds.md).
