@@ -264,6 +264,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Stalled downloads held their read-ahead](stalled-downloads.md)
 - [A stalled reader of the log stopped a server](stalled-log-stops-server.md)
 - [The status counted a gateway that refused connections](starting-gateway-counted.md)
+- [A new leader reported a running gateway as down](new-leader-missed-gateway.md)
 - [The status misjudged whether saves work](status-misjudges-saves.md)
 - [The status treated data groups as allocations of their own](status-of-data-groups.md)
 - [The status said that no current file needs a renamed, lost file's content](status-notice-denies-need.md)

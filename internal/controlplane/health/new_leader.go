@@ -16,6 +16,8 @@ const (
 	FailoverPeriod = 4 * time.Second
 	// maxFailoverWait leaves time for a round of reports within the timeout of the caller's attempt.
 	maxFailoverWait = 3 * time.Second
+	// gatewayFailoverMargin is the time for a gateway to find the new leader after FailoverPeriod. A node has that of its round of reports.
+	gatewayFailoverMargin = time.Second
 	// FailoverPollInterval paces the waits for a new leader's first heartbeats.
 	FailoverPollInterval = 20 * time.Millisecond
 )
@@ -36,6 +38,15 @@ func (m *Monitor) WaitForFailover(ctx context.Context) error {
 	return nil
 }
 
+// waitForGatewayFailover must follow WaitForFailover. It returns within gatewayFailoverMargin.
+func (m *Monitor) waitForGatewayFailover(ctx context.Context) {
+	now := time.Now()
+	deadline := now.Add(gatewayFailoverMargin + min(m.Liveness.GetLeadershipStart(now).Add(FailoverPeriod).Sub(now), 0))
+	for ctx.Err() == nil && time.Now().Before(deadline) && etcdmember.ReadState(m.mirror, m.hasUnreportedGateways) {
+		time.Sleep(FailoverPollInterval)
+	}
+}
+
 // HasUnreportedProcesses reports whether a node or gateway that is up in s has sent this leader no heartbeat.
 func (m *Monitor) HasUnreportedProcesses(s *state.State) bool {
 	for id, node := range s.Nodes {
@@ -43,6 +54,10 @@ func (m *Monitor) HasUnreportedProcesses(s *state.State) bool {
 			return true
 		}
 	}
+	return m.hasUnreportedGateways(s)
+}
+
+func (m *Monitor) hasUnreportedGateways(s *state.State) bool {
 	for id, gateway := range s.Gateways {
 		if gateway.Up && !m.Overview.HasHeartbeat(state.Process{Role: security.RoleGateway, ID: uint32(id)}) {
 			return true

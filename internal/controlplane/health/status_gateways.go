@@ -41,6 +41,7 @@ func (m *Monitor) getGatewayReports(gateways []*cluster.Gateway) map[string]api.
 
 // checkGateways has each gateway probe its S3 port and a sample of the nodes. Its heartbeats may precede a failure by seconds.
 func (m *Monitor) checkGateways(ctx context.Context) *Round {
+	m.waitForGatewayFailover(ctx)
 	requests := map[cluster.NodeID]*api.ReportRequest{}
 	for _, gateway := range m.listHeardGateways() {
 		if gateway.Up {
