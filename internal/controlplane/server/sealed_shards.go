@@ -52,12 +52,16 @@ func (c *controller) mergeShards(ctx context.Context, from caller, page *[]api.S
 			c.logger.Warn("ignoring a node's invalid copy of access keys", "node", from.Name, "shard", sealed.Index, "error", err)
 		}
 	}
-	for isFull := true; err == nil && isFull; {
-		err = c.writer.Write(ctx, func(t *state.Transaction) error {
+	for isFull := true; isFull; {
+		err := c.writer.Write(ctx, func(t *state.Transaction) error {
 			isFull = !recovery.PrecedesSubmission(t, from.Peer) &&
 				slices.ContainsFunc(shards, func(shard *state.Shard) bool { return !recovery.MergeShard(t, shard) })
 			return nil
 		})
+		// A canceled write may still set isFull, which the end of an iteration copies.
+		if err != nil {
+			return nil, err
+		}
 	}
-	return new(c.copyShardDigests()), err
+	return new(c.copyShardDigests()), nil
 }
