@@ -174,3 +174,11 @@ So no cause was found in CI, and nothing was changed. The virtual machine's host
 
 One run of `TestPromisesHoldUnderFaults` with `-race` had 21 refusals of reads and copies after about 5 s, and no wrong answer, while other work saturated the CPU and the host withheld up to a third of it.
 Successful writes to all allocations then took up to 6 s without any fault, and the injector's slowest sync 0.64 s. The refusals that the report shows [waited for such a write](bugs/read-beside-slow-rounds.md).
+
+## Whole packages under load
+
+At load averages of 100 to 400, `test/faults` passed ten runs in ten without `-race`. The package `test` and the controllers' tests, with and without it, showed
+[a running gateway that a new leader reported as down](bugs/new-leader-missed-gateway.md), and [a data race](bugs/canceled-shard-merge-races.md).
+
+`TestConcurrentCreationsHaveOneWinnerForEachName` timed out once more with `-race`, beside seven other tests in its process. It needs 4 s of CPU, and its 400 calls have 6 s.
+Alone it passed three times in three, at a load average of 350. It is now not parallel. Its workload, timeouts and assertions are unchanged.

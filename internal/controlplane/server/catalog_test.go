@@ -63,8 +63,8 @@ func TestDeletedNameIsCreatedWithNewID(t *testing.T) {
 	require.Equal(t, second, resolved)
 }
 
+// The test is not parallel: with -race, its burst needs seconds of CPU time within the timeout of one call.
 func TestConcurrentCreationsHaveOneWinnerForEachName(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 1)
 	c.startNodes(12)
 	results := make([]error, 400)
