@@ -109,7 +109,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | Disjoint locked ranges conflict | [A rebase caused three losses, and was reverted](bugs/open-mount-disjoint-ranges-conflict.md) | Sound, after a real attempt. It is a refusal |
 | An open before the first `flock` is a read | [No read of an empty or cached file reaches the mount](bugs/mount-open-before-lock-is-a-read.md) | Sound for an empty file since an attempt by the model that gave this verdict: it lost a save after `fstat`. **Fix left** for a cached file, at the cost of direct I/O for every open |
 | A truncation of an empty file beside its lock's holder | [None was tried](bugs/locked-save-conflicts-after-quorum-loss.md) | **Fix left:** it could store no content version, like the creation of a name that is taken |
-| A timed-out save that sets a time | [The mount recognizes a save by its own time](bugs/mount-timed-out-save-is-a-conflict.md) | **Fix left:** an operation ID that the mount chooses would be exact. None was tried |
+| A timed-out save that sets a time | [The mount recognizes a save by its own time, or by its digest](bugs/mount-timed-out-save-is-a-conflict.md) | Fixed for small files. **Fix left** for saves without a digest: an operation ID that the mount chooses would be exact, and was not built |
 | A renamed file is reported as pruned | [None was tried](bugs/mount-intact-file-reported-as-pruned.md) | **Fix left:** the mount could ask whether a file still refers to the blob, or wait in this case |
 | An overlapped truncation diverts appends | [They share its edit](bugs/mount-refused-truncation-diverts-log.md) | An attempt by the model that gave this verdict missed `: >log`, and gave a reader a wrong size. **Fix left** in part: a save at the truncating handle's release could shorten the interval |
 | `put -r` stores a directory that both sides emptied | [The record lacks the directory's permissions](bugs/upload-restored-unmarked-directory.md) | Sound, after two attempts by the model that gave this verdict. One missed most orders of commands, and both dropped a changed directory |

@@ -175,7 +175,7 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 		err = f.commitOperation(ctx, n.volume, sharedWeight, build, apply)
 	}
 	if errors.Is(err, engine.ErrOutcomeUnknown) {
-		f.runLocked(n.recordUncertainSave)
+		f.runLocked(func() { n.recordUncertainSave(prepared) })
 	}
 	if err != nil {
 		return err

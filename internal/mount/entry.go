@@ -35,6 +35,8 @@ type entry struct {
 	contentTime, changeTime time.Time
 	// attributes is never modified.
 	attributes map[string]string
+	// digest is valid only in the result of a read, because a save does not update it.
+	digest history.ContentDigest
 	// fileVersion is the history.File.Version that had attributes, or a lower one.
 	fileVersion uint64
 	// content is nil if the extents were not read.
@@ -69,7 +71,7 @@ func makeEntry(path string, file *history.File) entry {
 	attributes := engine.DecodeAttributes(file.Attributes)
 	fileType := posixattr.Decode(path, file.Size, attributes).Mode.Type()
 	return entry{
-		stamp: stamp{file.ID, file.ContentVersion}, appendBase: file.GetAppendBase(),
+		stamp: stamp{file.ID, file.ContentVersion}, appendBase: file.GetAppendBase(), digest: file.Digest,
 		fileType: fileType, suffix: path[len(posixattr.GetLocalName(path, fileType)):], size: file.Size,
 		contentTime: time.Unix(0, file.ContentTime), changeTime: time.Unix(0, file.Time), attributes: attributes, fileVersion: file.Version,
 	}

@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/posixattr"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // A save that has timed out may be applied later. Its process must not take it for a colleague's, or it could never save again.
@@ -30,6 +32,13 @@ type uncertainSave struct {
 type saveAttempt struct {
 	stamp   stamp
 	modTime string
+	// digest is set only if the program has chosen modTime, which another's save may then have too.
+	digest history.ContentDigest
+}
+
+func (a saveAttempt) matchesWrite(found *entry) bool {
+	return a.stamp == stamp{fileID: found.fileID} && a.modTime == found.attributes[posixattr.ModTimeKey] &&
+		(!a.digest.IsSet() || a.digest == found.digest)
 }
 
 // addSaveAttempt needs the mutex.
@@ -49,10 +58,16 @@ func (v *volume) addSaveAttempt(path string, saver process, replaced stamp, atte
 }
 
 // recordUncertainSave follows a commit of the edit of n with an unknown outcome. The caller holds both locks.
-func (n *node) recordUncertainSave() {
-	// A time that the program has set may be that of another's save too.
-	if e := n.edit; !e.isAppend && !e.isOutdated && !e.isPartial && e.attributes[posixattr.ModTimeKey] == nil {
-		attempt := saveAttempt{stamp{fileID: n.entry.fileID}, posixattr.FormatTime(e.modTime)}
+func (n *node) recordUncertainSave(prepared *content.Prepared) {
+	e := n.edit
+	attempt := saveAttempt{stamp: stamp{fileID: n.entry.fileID}, modTime: posixattr.FormatTime(e.modTime)}
+	if e.attributes[posixattr.ModTimeKey] != nil {
+		// With Pieces, the digest is only that of the changed ranges.
+		if attempt.digest = prepared.Body.Content.Digest; prepared.Pieces != nil || !attempt.digest.IsSet() {
+			return
+		}
+	}
+	if !e.isAppend && !e.isOutdated && !e.isPartial {
 		e.uncertainSave = n.volume.addSaveAttempt(n.getPath(), e.saver, n.entry.stamp, attempt)
 	}
 }
@@ -76,7 +91,7 @@ func (f *fileSystem) settleUncertainSave(ctx context.Context, parent *node, name
 		path = parent.getPath() + name
 		if save = v.uncertainSaves[path]; save != nil && found.stamp != save.replaced {
 			isRenamed = slices.Contains(save.attempts, saveAttempt{stamp: found.stamp})
-			isWritten = slices.Contains(save.attempts, saveAttempt{stamp{fileID: found.fileID}, found.attributes[posixattr.ModTimeKey]})
+			isWritten = slices.ContainsFunc(save.attempts, func(attempt saveAttempt) bool { return attempt.matchesWrite(found) })
 		}
 	})
 	if !isRenamed && !isWritten {

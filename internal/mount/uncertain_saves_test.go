@@ -1,0 +1,43 @@
+//go:build linux
+
+package mount
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/posixattr"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+func TestUncertainSaveWithASetTimeMatchesOnlyItsContent(t *testing.T) {
+	modTime := time.Unix(1e9, 0)
+	changes := attributeChanges{posixattr.ModTimeKey: new(posixattr.FormatTime(modTime))}
+	recordSave := func(prepared *content.Prepared) *uncertainSave {
+		n := &node{
+			volume: &volume{uncertainSaves: map[string]*uncertainSave{}}, entry: *makeStoredEntry(1),
+			edit: &edit{modTime: modTime, attributes: changes},
+		}
+		n.recordUncertainSave(prepared)
+		return n.edit.uncertainSave
+	}
+	own := engine.MakeInlineBody([]byte("ours"))
+	save := recordSave(&content.Prepared{Body: own})
+	require.NotNil(t, save)
+	isMatch := func(fileID uint64, digest history.ContentDigest, attributes map[string]string) bool {
+		file := history.File{ID: fileID, ContentVersion: 2, Digest: digest, Attributes: engine.EncodeAttributes(attributes)}
+		return save.attempts[0].matchesWrite(new(makeEntry("file", &file)))
+	}
+	attributes := changes.applyTo(nil)
+	require.True(t, isMatch(1, own.Content.Digest, attributes))
+	require.False(t, isMatch(1, engine.MakeInlineBody([]byte("else")).Content.Digest, attributes), "other content")
+	require.False(t, isMatch(1, history.ContentDigest{}, attributes), "no stored digest")
+	require.False(t, isMatch(2, own.Content.Digest, attributes), "other file ID")
+	require.False(t, isMatch(1, own.Content.Digest, nil), "other modification time")
+	require.Nil(t, recordSave(&content.Prepared{}), "no prepared digest")
+	require.Nil(t, recordSave(&content.Prepared{Body: own, Pieces: []history.Piece{{}}}), "digest of the changed ranges")
+}
