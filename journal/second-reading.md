@@ -97,7 +97,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
 | An unlocked mapped write counts for a lock's holder | [No request names the writer of a page](bugs/mount-mapped-write-has-another-writer.md) | Sound since an attempt by the model that gave this verdict. It refused the holder's own write beside an idle mapping |
 | A hidden editor that deletes first | [A removal names no lock owner](bugs/mount-other-pid-namespace-shares-base.md) | Sound since an attempt by the model that gave this verdict. It refused a plain `rm` after a reload in 9 of 10 runs |
-| A deletion before a rename loses a pruned save | [None was tried](bugs/mount-deletion-before-rename.md) | **Fix left:** the mount could refuse the kernel's repetition of the rename, which would report the loss. Preventing it needs the deletion to keep that version |
+| A deletion before a rename loses a pruned save | [A refusal cannot restore the save](bugs/mount-deletion-before-rename.md) | Sound for reporting the loss, after a real attempt: a colleague's `chmod` became a false conflict that left the name absent. **Fix left** for preventing it: the deletion would have to keep that version |
 | ffmpeg's frames are reordered | [They equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound for a proxy, after measurements, and for a pause, after [a partial fix](bugs/frame-at-paused-gateway.md). The round trip already [bounds the error of unequal clocks](gateways-ask-each-other.md) |
 | `put -` as PID 1 misses an early signal | [A discarded signal leaves no trace](bugs/open-early-signal-misses-pid-1.md) | Sound. Only refusing every stream as PID 1 would prevent it |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
@@ -108,9 +108,9 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A lost file was renamed before cluster version 4 | [Format 3 records no rename](bugs/rename-released-readable-version.md) | Sound for a rename that has expired, and for a member with the earlier release. **Fix left** for a batch, whose record the prune could decode |
 | Disjoint locked ranges conflict | [A rebase caused three losses, and was reverted](bugs/open-mount-disjoint-ranges-conflict.md) | Sound, after a real attempt. It is a refusal |
 | An open before the first `flock` is a read | [No read of an empty or cached file reaches the mount](bugs/mount-open-before-lock-is-a-read.md) | Sound for an empty file since an attempt by the model that gave this verdict: it lost a save after `fstat`. **Fix left** for a cached file, at the cost of direct I/O for every open |
-| A truncation of an empty file beside its lock's holder | [None was tried](bugs/locked-save-conflicts-after-quorum-loss.md) | **Fix left:** it could store no content version, like the creation of a name that is taken |
+| A truncation of an empty file beside its lock's holder | [An attempt stored only the time](bugs/locked-save-conflicts-after-quorum-loss.md) | **Fix left:** that attempt closed the case and passed the mount's tests, but adds a commit path that was not tested under faults |
 | A timed-out save that sets a time | [The mount recognizes a save by its own time, or by its digest](bugs/mount-timed-out-save-is-a-conflict.md) | Fixed for small files. **Fix left** for saves without a digest: an operation ID that the mount chooses would be exact, and was not built |
-| A renamed file is reported as pruned | [None was tried](bugs/mount-intact-file-reported-as-pruned.md) | **Fix left:** the mount could ask whether a file still refers to the blob, or wait in this case |
+| A renamed file is reported as pruned | [Its path looks like that of a deleted file](bugs/mount-intact-file-reported-as-pruned.md) | An attempt that waits gave deleted files `EIO` after the timeout, instead of `ESTALE`. **Fix left:** a new query could ask whether a file still refers to the blob |
 | An overlapped truncation diverts appends | [They share its edit](bugs/mount-refused-truncation-diverts-log.md) | An attempt by the model that gave this verdict missed `: >log`, and gave a reader a wrong size. **Fix left** in part: a save at the truncating handle's release could shorten the interval |
 | `put -r` stores a directory that both sides emptied | [The record lacks the directory's permissions](bugs/upload-restored-unmarked-directory.md) | Sound, after two attempts by the model that gave this verdict. One missed most orders of commands, and both dropped a changed directory |
 | An unlock skips the mapping of a shortened file | [An invalidation can discard the smaller size](bugs/open-mount-unlock-skips-shortened-mapping.md) | Sound since a further attempt. A lock file's lock that lasted until the mapped file's own unlock deadlocked programs that map nothing |

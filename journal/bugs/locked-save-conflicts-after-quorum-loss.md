@@ -23,3 +23,8 @@ Now each successful save ends the edit. Adopting the stored content was not buil
 Three mounts also created and locked 200 names at random times, while 4 nodes were paused or killed in 10 rounds. One run before the fix had 13 `ESTALE` and 16 conflict copies in 600 operations, and one run after it had none. `TestMountsKeepSavesUnderFaults` then passed 35 of 35 runs, 9 of them with the race detector.
 
 **Cost.** One more quorum read when the first save of a file finds its name taken. The truncation of a stored, empty file is still a save, so one without the lock conflicts with the holder's write. That is a known issue (`testKnownBugTruncationOfAnEmptyFileConflictsWithItsLockHolder`).
+
+**An attempt at that truncation, not merged.** The save of an empty edit of a stored, empty file only set the modification time, on the condition of the same content version. It took 22 lines in `commitIfUnchanged`.
+The holder's write then succeeded, another mount saw the new time, and all other tests of `test/mount` passed, in one run. Of two mounts that truncated and then wrote, the first to close won, and the other got its conflict copy.
+No failure was found. But it is a second commit path for each such save, `: >marker` no longer advances `ContentVersion` or `ContentTime`, and it omits the edit's ticket and the record of an unknown outcome.
+It was not tested under faults, and the bug loses nothing, so it was left out of the release.

@@ -16,3 +16,13 @@ The mount stores the conflict copy, fails to restore the target, and answers `ES
 **Test.** `TestConflicts/DeletionBeforeRename`, which failed before.
 
 **Cost.** The restored file has a new inode number.
+
+**A failed attempt.** The rename returned the conflict if the restoration found its version pruned, so that the kernel's repetition was refused too. It took four lines. Each case ran once, with a retention of 0 and a prune between both calls:
+
+| Before the deletion | Without the attempt | With it |
+|---|---|---|
+| A colleague saved before the temporary file was written | Success | Success |
+| A colleague saved after that | Success, and a conflict copy | `ESTALE`, a conflict copy, and no file under the name |
+| A colleague only ran `chmod` after that | Success, and a conflict copy | `ESTALE`, a conflict copy, and no file under the name |
+
+The colleague's save is lost either way. Only the pruned version tells a `chmod` from a save, so the attempt adds a false conflict that leaves the name absent. It was not merged.

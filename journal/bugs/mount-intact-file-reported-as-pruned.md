@@ -15,3 +15,7 @@ In 1 of 3 runs, the script's setup failed instead, because the file was still re
 **Test.** `TestUnavailableFileBlocksOnlyItsReads`, whose last read got `ESTALE` before.
 
 **Cost.** Up to three reads after a failed download, instead of one.
+
+**A failed attempt.** `IsFilePruned` required another file at the path, so that the read of an absent path waits. The script then passed, in one run.
+With a deletion instead of the rename, the read got `EIO` after the timeout, where the earlier build gave `ESTALE`. So each deleted and pruned file would look like an outage, and by reading, its save would no longer store a partial conflict copy.
+That case is more common than the bug, so the attempt was not merged. A query for the files that refer to a blob needs a new message, and was not built.
