@@ -16,6 +16,11 @@ A fresh copy has such an arrival too, so only a file that was modified between t
 
 **Cost.** A file that is edited while its working copy is being copied can be a false conflict in the copy.
 
+**A regression of that fix.** An independent test, by a model, saw a false conflict after `rsync -am`, an edit in the copy, and `rsync -au` from the unchanged source.
+`-m` omits the empty marker, and the second rsync creates only that. The arrival is now the earlier of the marker's birth time and the database's change time, which each merge advances.
+With real rsync on ext4, 3 such cases went from exit code 3 to 0, and 10 merges into younger copies stayed conflicts. The test is `TestLateMarkerDoesNotAdvanceTheArrival`.
+By reading, an edit between the database's arrival and a late marker now counts as any other edit after a merge.
+
 **What remains.** An edit that follows the fetch and precedes the younger copy: `testKnownBugMergeMissesAnEditThatPrecedesTheYoungerCopy`.
 Without the bound on the modification time, that is a conflict, but so is the unstored edit of a fresh copy whose record arrives last (`late-record`). That variant was built, and rejected for it.
 Both have their times in the same order. Only the length of the gap differs, which a large trash or a slow link makes arbitrary for a fresh copy.

@@ -150,6 +150,10 @@ func (s *store) findMerge(transaction *bbolt.Tx) (m merge, err error) {
 			// A chmod advances the database's change time, and rsync --inplace keeps its birth time. Only copying creates a marker here.
 			if markedAt := localfs.StatDirectory(s.getMarkerPath(markers[len(markers)-1])).BirthTime; createdAt < markedAt {
 				m.arrivedAt, m.copiedAt = markedAt, createdAt
+				// A marker can arrive alone, after rsync --prune-empty-dirs. A change time before createdAt is only a modification time.
+				if createdAt <= database.ChangeTime {
+					m.arrivedAt = min(markedAt, database.ChangeTime)
+				}
 			}
 		}
 	}

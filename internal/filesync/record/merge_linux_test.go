@@ -103,6 +103,21 @@ func TestFreshCopyWithoutTimesArrivesWithItsMarker(t *testing.T) {
 	require.Zero(t, readMerge(t, copied))
 }
 
+// rsync --prune-empty-dirs omits the marker, and a later rsync without that option creates only the marker.
+func TestLateMarkerDoesNotAdvanceTheArrival(t *testing.T) {
+	copied := copyStore(t, createMarkedStore(t))
+	if localfs.StatDirectory(copied.directory).BirthTime == 0 {
+		t.Skip("the filesystem has no birth times")
+	}
+	markers, err := copied.listMarkers()
+	require.NoError(t, err)
+	require.NoError(t, copied.removeMarkers(markers))
+	editedAt := time.Now().UnixNano()
+	waitForNextFileTime(t)
+	require.NoError(t, os.Mkdir(copied.getMarkerPath(markers[0]), 0o755))
+	require.Less(t, readMerge(t, copied).arrivedAt, editedAt)
+}
+
 // exfat-fuse reports the modification time as the change time, so the latter never follows the former.
 func TestKnownBugArrivalNeedsAChangeTime(t *testing.T) {
 	syscalltest.DisableSystemCall(t, unix.SYS_STATX)
