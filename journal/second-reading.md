@@ -93,7 +93,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A repetition after all gateways have stopped | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fix left:** the last gateway could store its attempts on its disk, and a gateway's own question could make it [owe a handover](bugs/open-gaps-of-lost-attempts.md). Sound for an earlier release, and beyond 2 minutes, as a delayed write |
 | A repetition after a pruned deletion, or a rename of another's save | [None was tried](bugs/open-gaps-of-lost-attempts.md) | **Fix left** for both: the members could keep deletions for 2 minutes, and the gateway could follow renames through the log |
 | A merge into a copy that is younger than its edit | [A fresh copy has the same order of times](bugs/open-merge-into-younger-copy.md) | Sound, after a real attempt, which caused false conflicts in fresh copies |
-| A merge without birth times or change times | [A fresh copy has the same order of times](bugs/merge-without-birth-times.md) | Sound for a younger or unrelated copy, after a partial fix. **Fix left** for exfat-fuse, where none was tried: a foreign update could count as an arrival, at the cost of false conflicts in each fresh copy |
+| A merge without birth times or change times | [A fresh copy has the same order of times](bugs/merge-without-birth-times.md) | Sound for a younger or unrelated copy, after a partial fix. Sound for exfat-fuse, after a real attempt: with a foreign update as an arrival, edits in fresh copies were false conflicts |
 | `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
 | An unlocked mapped write counts for a lock's holder | [No request names the writer of a page](bugs/mount-mapped-write-has-another-writer.md) | Sound since an attempt by the model that gave this verdict. It refused the holder's own write beside an idle mapping |
 | A hidden editor that deletes first | [A removal names no lock owner](bugs/mount-other-pid-namespace-shares-base.md) | Sound since an attempt by the model that gave this verdict. It refused a plain `rm` after a reload in 9 of 10 runs |
@@ -121,8 +121,8 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | Cached pages outlast a lock on a replaced file | [Only failing the lock would prevent it](bugs/mount-broken-lock-reads-later-version.md) | Sound since two attempts. `ESTALE` for the other process's reads killed it with `SIGBUS`, and dropping its pages left a race |
 | `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | Sound for every refusal: the entry shows that each breaks a released promise, even if it is limited to ambiguous versions. A history that starts above its predecessor's needs a format of its own, and was not built |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
-| An edit in the second of its fetch, after `tar` | [None was tried](bugs/open-truncated-time-is-a-conflict.md) | **Fix left:** times without a fraction could be compared in whole seconds. That would miss a backup from the second of the fetch |
-| Concurrent moves give a name two types | [None was tried](bugs/names-with-several-types.md) | **Fix left:** the write could require the absence of the other types. A directory without a marker needs a condition on a prefix |
+| An edit in the second of its fetch, after `tar` | [Whole seconds lost an update](bugs/open-truncated-time-is-a-conflict.md) | Sound, after a real attempt, which missed a backup from the second of the fetch |
+| Concurrent moves give a name two types | [Conditions on paths covered only links](bugs/names-with-several-types.md) | **Fix left**, after a real attempt: directories need new conditions in the messages |
 | A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. Sound for the directory since an attempt: a marker that was stored at the collision helped in one order of lookups out of three |
 | The status names no file during its first search | [A search reads all files](bugs/status-search-timed-out.md) | Sound for the names. **Fix left** for the silence: a finding could say that the search runs |
 | `restore --dry-run` ignores lost content | [A download took 4 to 6 times as long](bugs/commands-on-lost-files.md) | That attempt was real. **Fix left:** a check of the stripes that neither downloads nor rebuilds them |

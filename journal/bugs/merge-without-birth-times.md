@@ -21,7 +21,17 @@ The lowest 16 bits of an update's time now identify the directory, and such an a
 **What remains.** Both files can be younger than the database's last update: in a younger copy, or after the merge of an unrelated working copy has replaced them, or after a `chmod -R`.
 Their times then have the order of a fresh copy's, and [the marker's birth time](open-merge-into-younger-copy.md) is missing too. A marker's change time would not do, because `chmod -R` advances it: `TestKnownBugArrivalWithoutBirthTimesNeedsAnOlderLockFile`.
 
-A second independent test, by a model, found two more cases. No fix was tried for either.
+A second independent test, by a model, found two more cases. No fix was tried for the second.
 
 - exfat-fuse reports the modification time as the change time, so it shows no arrival even in an older copy (`cli_merge_on_exfat_replaces_save`, 3 of 3 runs, and in the last release too). `TestKnownBugArrivalNeedsAChangeTime` imitates that order of times.
 - The record of an unreleased build with markers, but without the 16 bits, counts as another directory's. On a mount, its unstored edits can be false conflicts after a remount (`cli_untagged_record_on_mount_is_a_merge`). The records of released builds have no update time, and pass.
+
+**Failed attempt for exfat-fuse.** Without a birth time, a database that was updated elsewhere, and whose change time equals its modification time, counted as arriving after each edit.
+
+| Steps on exfat-fuse, 3 runs each | Before | With the attempt |
+|---|---|---|
+| An edit of an outdated file, then `rsync -au --delete` | Replaces the save | Conflict |
+| A fresh copy by `rsync -rt`, then an edit | Stored | False conflict |
+| A mirroring by `rsync -rt --delete`, then an edit | Stored | False conflict |
+
+It was not merged, because it refuses the ordinary use of a copy on a removable disk. With modification times alone, which rsync copies, nothing shows whether the edit preceded the record's arrival.

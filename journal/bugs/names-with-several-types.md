@@ -14,3 +14,13 @@ Found by an independent test of the clients, by a model (`client_recursive_copy_
 
 **Limits.** The other types are checked by reads before the write, so a concurrent creation of one is not seen. It is not replaced either.
 That is a known issue: in `client_concurrent_moves_give_a_name_two_types.py`, two concurrent `mv --if-absent` both succeed, and sequential ones do not.
+
+**Failed attempt.** `mv --if-absent` of a file or link became a batch that also required the absence of the other two paths. The table counts the rounds, of 30, in which both concurrent moves succeeded.
+
+| A file against | Before | With the attempt |
+|---|---|---|
+| A link | 9 | 0 |
+| A directory with a marker | 12 | 6 |
+| A directory without a marker | 9 | 8 |
+
+`RenamePrefix` takes no condition on another path, and a batch has none on a prefix, so the directories need a change of the messages. The attempt was not merged, because it covers only links. `cp` was not tried.
