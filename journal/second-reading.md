@@ -104,8 +104,8 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A deleted file at a lost file's former path | [An attempt in the collector missed it](bugs/open-former-path-releases-readable-version.md) | **Fix left:** the prune could mark the renames of each deleted path, which changes a replicated rule. Only the deletion has a test; the batch is known by reading |
 | An empty file is renamed from a lost file's former path | [The prune takes that for a deletion](bugs/open-former-path-releases-readable-version.md) | **Fix left:** the same change of the prune, which was not built |
 | A later renamed file is deleted beside a former one on 6 or 7 members | [A limit of 8 freed no space without three members](bugs/open-former-path-releases-readable-version.md) | A trade-off: the stricter limit was built, and delays deletions |
-| A snapshot's file is renamed twice and replaced | [The prune records one target](bugs/rename-released-readable-version.md) | **Fix left:** a reverse index of the targets. Three options were rejected without being built |
-| A lost file was renamed before cluster version 4 | [Format 3 records no rename](bugs/rename-released-readable-version.md) | Sound for a rename that has expired, and for a member with the earlier release. **Fix left** for a batch, whose record the prune could decode |
+| A snapshot's file is renamed twice and replaced | [The prune records one target](bugs/rename-released-readable-version.md) | **Fix left:** a reverse index of the targets. Forwarding keys were built, and passed the test, but were never freed |
+| A lost file was renamed before cluster version 4 | [Format 3 records no rename](bugs/rename-released-readable-version.md) | Sound for a rename that has expired, and for a member with the earlier release. **Fix left** for a batch, whose record the prune could decode: that was built and passed the test, but its work is unbounded |
 | Disjoint locked ranges conflict | [A rebase caused three losses, and was reverted](bugs/open-mount-disjoint-ranges-conflict.md) | Sound, after a real attempt. It is a refusal |
 | An open before the first `flock` is a read | [No read of an empty or cached file reaches the mount](bugs/mount-open-before-lock-is-a-read.md) | Sound for an empty file since an attempt by the model that gave this verdict: it lost a save after `fstat`. **Fix left** for a cached file, at the cost of direct I/O for every open |
 | A truncation of an empty file beside its lock's holder | [An attempt stored only the time](bugs/locked-save-conflicts-after-quorum-loss.md) | **Fix left:** that attempt closed the case and passed the mount's tests, but adds a commit path that was not tested under faults |

@@ -58,9 +58,12 @@ It costs one rewrite of each pinned file that is renamed. With three members dow
 - A member that still runs the format 3 release prunes by that release's rule. `prune_format_3_member_releases_renamed_files_version` shows that, and needs that release's binary in `OSTRAKA_PREVIOUS_BINARY`. No change of this release can reach that member.
 - A rename that expired in format 3 has left no record, so its source equals a deleted path: `TestKnownBugRenameThatExpiredInFormat3ProtectsNoPinnedVersion`.
   The stored keys are the same for both, so a fix would keep the pinned versions of all deleted files while any file lacks holders. Deleting a snapshot would then free no space beside full or absent members.
-- A batch of format 3 that writes and renames protects only the version that it replaced: `TestKnownBugFormat3BatchThatWritesAndRenamesKeepsOnlyTheReplacedVersion`. For earlier ones, each step of a prune would decode the later batch of every deleted path, which was rejected without a measurement.
+- A batch of format 3 that writes and renames protects only the version that it replaced: `TestKnownBugFormat3BatchThatWritesAndRenamesKeepsOnlyTheReplacedVersion`. For earlier ones, each step of a prune would decode the later batch of every deleted path, which was built but not merged: `keepAtAbsentPath` called `loadOldFile` for the last file. The test then kept all 3 fragments instead of 2, and the other tests of format 3 in the collector passed.
+  But that decoding also happens for batches of format 4, and the prune's work limit does not count it. Its cost was not measured, and the simulator did not run it.
   If that batch renames one path twice, only the first target counts.
-- After a second rename, the recorded target has no file, so a replacement at the last path is not checked: `TestKnownBugDeletedSnapshotProtectsNoReplacementOfAFileThatWasRenamedTwice`. The table above has the options, of which none was built.
+- After a second rename, the recorded target has no file, so a replacement at the last path is not checked: `TestKnownBugDeletedSnapshotProtectsNoReplacementOfAFileThatWasRenamedTwice`. None of the options in the table above was built.
+  Another attempt was built but not merged. Beside a snapshot, the release of a renamed path's only file left a key with its target, and `findReplacement` followed up to 16 such keys. The test then kept the pinned version.
+  But a prune cannot tell which paths a pinned file names, so each rename leaves a key: 101 remained after 100 saves through temporary names and the snapshot's deletion. A fix needs a sweep of those keys, or the reverse index.
 
 **Tests.** Those of `moved_files_test.go`, `early_renames_test.go` and `snapshots_test.go` in `internal/node/gc`, and the mutants `pinned-file-outlasts-rename`, `pinned-moved-file-records-no-rename`, `format-3-batch-moves-unrecorded-file`, `batch-moves-unrecorded-file`, `format-3-prunes-rename`, `rename-overtakes-prune`, `rename-counts-as-deletion`, `prune-releases-versions-of-renamed-file`, `prune-releases-moved-file`, `moved-files-keep-each-other`, `needed-path-keeps-no-other` and `intact-stripe-keeps-moved-file`.
 
