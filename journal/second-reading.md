@@ -101,8 +101,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | ffmpeg's frames are reordered | [They equal frames sent in that order](bugs/open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md) | Sound for a proxy, after measurements, and for a pause, after [a partial fix](bugs/frame-at-paused-gateway.md). The round trip already [bounds the error of unequal clocks](gateways-ask-each-other.md) |
 | `put -` as PID 1 misses an early signal | [A discarded signal leaves no trace](bugs/open-early-signal-misses-pid-1.md) | Sound. Only refusing every stream as PID 1 would prevent it |
 | rclone deletes a later save | [Each true answer loses it](bugs/open-s3-rclone-deletes-later-save.md) | Sound. A gateway could narrow it by delaying other saves of the key until rclone's HEAD, but only up to a timeout, since that HEAD may never come |
-| A deleted file at a lost file's former path | [An attempt in the collector missed it](bugs/open-former-path-releases-readable-version.md) | **Fix left:** the prune could mark the renames of each deleted path, which changes a replicated rule. Only the deletion has a test; the batch is known by reading |
-| An empty file is renamed from a lost file's former path | [The prune takes that for a deletion](bugs/open-former-path-releases-readable-version.md) | **Fix left:** the same change of the prune, which was not built |
+| A deleted file at a lost file's former path, or an empty one that is renamed from there | [The prune judged a path by its last file](bugs/open-former-path-releases-readable-version.md) | Fixed. **Fix left** for a batch that renames the file and reuses its path: the rename itself could mark the file |
 | A later renamed file is deleted beside a former one on 6 or 7 members | [A limit of 8 freed no space without three members](bugs/open-former-path-releases-readable-version.md) | A trade-off: the stricter limit was built, and delays deletions |
 | A snapshot's file is renamed twice and replaced | [The prune records one target](bugs/rename-released-readable-version.md) | **Fix left:** a reverse index of the targets. Forwarding keys were built, and passed the test, but were never freed |
 | A lost file was renamed before cluster version 4 | [Format 3 records no rename](bugs/rename-released-readable-version.md) | Sound for a rename that has expired, and for a member with the earlier release. **Fix left** for a batch, whose record the prune could decode: that was built and passed the test, but its work is unbounded |

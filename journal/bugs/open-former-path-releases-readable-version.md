@@ -1,6 +1,6 @@
 # A new file at a lost file's former path releases its last readable version
 
-Status: fixed while the path has a file or its last one was renamed, and open after its deletion. Found by an independent test, by a model: `prune_new_file_at_former_path_releases_lost_files_version`.
+Status: fixed, except for the cases under "What remains". Found by an independent test, by a model: `prune_new_file_at_former_path_releases_lost_files_version`.
 
 A file had a readable version and a lost one. Its directory was renamed, and an unrelated file was stored at its path. After the retention, the readable version was released.
 
@@ -30,9 +30,17 @@ The collector now also searches the former files of a path whose last file was r
 With a limit of 8, deleting the last of several files that were saved through one temporary name freed nothing while three members were down (the mutant `readable-former-files-delay-deletion`). No format or replicated rule changes.
 The tests are `TestSecondRenameFromTheFormerPathOfALostFileReleasesNoEarlierVersion`, `TestDeletionOfTheLastRenamedFileFreesSpaceWithoutThreeMembers` and `TestRotatedFilesOfAnAbsentPathAreReleased`.
 
+**A deletion, or the rename of an empty file.** The prune judged an absent path by its last file, so it released the versions before the collector saw them.
+It now applies the collector's rule: each file that left the path absent, and whose content is shared, may have been renamed. It keeps the files before such a one, and that one too if earlier files are kept.
+The collector searches the former files of a deleted path as well, where they count only with fewer than 6 holders. No key or field is new, but this changes the replicated prune of format 4.
+The tests are `TestDeletionAtTheFormerPathOfALostFileReleasesNoEarlierVersion`, `TestDeletionAtTheFormerPathOfAReadableFileFreesSpaceWithoutThreeMembers` and `TestDeletedLogOfASpreadAllocationIsReleased`, and the mutants `deleted-path-has-no-former-files` and `prune-judges-only-the-last-file`.
+That search also protects a lost file if the collector misses its rename, so the mutants `rename-counts-as-deletion` and `pinned-moved-file-records-no-rename` survived their tests. Each now names a new one with a file on 7 members.
+For each expired file of an absent path, a prune that keeps replaced files decodes the headers of up to 17 later ones, and the extents of those that left the path absent.
+The builds before and after the fix ran the same 120 random sequences of 30 puts, renames, copies and deletions on 3 paths. All 40 without a fault kept equal numbers of fragments and files.
+With three members down, 4 of 40 kept more, by up to 4 fragments, and so did 1 of 40 with lost files. In all 120, nothing remained once each file was deleted.
+
 **What remains.**
 
-- The path has no file when the version expires or is checked, and its last file was deleted: `TestKnownBugDeletionAtTheFormerPathOfALostFileReleasesItsEarlierVersion`. The prune would have to search and mark the renames of each deleted path, which was not built.
-- By reading: a batch that renames the file and stores the new one leaves no gap. A rename that follows over 16 more versions, all of them lost, can be beyond the search. A version that only a snapshot has kept is not protected once the renamed file's entry at that path is released.
-- The later file is empty, and is renamed before the version expires: `TestKnownBugRenameOfAnEmptyFileAtTheFormerPathReleasesTheEarlierVersion`. It shares no content, so the prune takes its rename for a deletion, before the collector sees the path. That needs the same replicated change, which was not built.
-- A former file that 6 or 7 members confirm protects nothing once the last file lacks holders and is deleted at its target: `TestKnownBugDeletionOfALaterRenamedFileReleasesTheEarlierVersionOfAFileOnSevenMembers`. By reading, the release of such a path also continues beyond the 64 KiB that were searched.
+- A batch that renames the file and stores the new one leaves no gap: `TestKnownBugBatchThatRenamesALostFileAndReusesItsPathReleasesItsEarlierVersion`.
+- By reading: a rename that follows over 16 more versions, all of them lost, can be beyond the search. A version that only a snapshot has kept is not protected once the renamed file's entry at that path is released.
+- A former file that 6 or 7 members confirm protects nothing once the last file is deleted at that path, or lacks holders and is deleted at its target: `TestKnownBugDeletionOfALaterRenamedFileReleasesTheEarlierVersionOfAFileOnSevenMembers`. By reading, the release of such a path also continues beyond the 64 KiB that were searched.

@@ -5,7 +5,7 @@ package mutants
 const renamedLostFileTest = "internal/node/gc.TestRenameOfALostFileReleasesNoEarlierVersion"
 
 var _ = registerMutants([]mutant{
-	{"rename-counts-as-deletion", "internal/node/gc.TestLostFileIsFollowedThroughAChangeOfAttributes", []edit{
+	{"rename-counts-as-deletion", "internal/node/gc.TestUnexpiredRenameOfAFileOnSevenMembersReleasesNoEarlierVersion", []edit{
 		{"replication/history/successors.go", " && f.applyRenames(path, version) == path", ""},
 	}},
 	{"prune-releases-versions-of-renamed-file", renamedLostFileTest, []edit{

@@ -3,9 +3,11 @@
 package mutants
 
 const (
-	secondRenameTest  = "internal/node/gc.TestSecondRenameFromTheFormerPathOfALostFileReleasesNoEarlierVersion"
-	absentMembersTest = "internal/testing/sim.TestPrunesBesideAbsentMembers"
-	pinnedRenameTest  = "internal/node/gc.TestDeletedSnapshotKeepsTheLastReadableVersionOfARenamedFile"
+	pinnedMovedFileTest    = "internal/node/gc.TestDeletedSnapshotKeepsTheEarlierVersionOfAPinnedRenamedFileOnSevenMembers"
+	secondRenameTest       = "internal/node/gc.TestSecondRenameFromTheFormerPathOfALostFileReleasesNoEarlierVersion"
+	formerPathDeletionTest = "internal/node/gc.TestDeletionAtTheFormerPathOfALostFileReleasesNoEarlierVersion"
+	absentMembersTest      = "internal/testing/sim.TestPrunesBesideAbsentMembers"
+	pinnedRenameTest       = "internal/node/gc.TestDeletedSnapshotKeepsTheLastReadableVersionOfARenamedFile"
 )
 
 const replacedRenameTest = "internal/node/gc.TestDeletedSnapshotKeepsTheLastReadableVersionOfAReplacedRenamedFile"
@@ -25,7 +27,7 @@ var _ = registerMutants([]mutant{
 	{"pinned-file-outlasts-rename", pinnedRenameTest, []edit{
 		{"replication/history/prune.go", "a.preserveRename(path, version, isPinned)", ""},
 	}},
-	{"pinned-moved-file-records-no-rename", pinnedRenameTest, []edit{
+	{"pinned-moved-file-records-no-rename", pinnedMovedFileTest, []edit{
 		{"replication/history/prune.go", "a.preserveRename(path, version, isPinned)", "a.preserveRename(path, version, false)"},
 	}},
 	{"release-ignores-replacement", replacedRenameTest, []edit{
@@ -42,6 +44,12 @@ var _ = registerMutants([]mutant{
 	}},
 	{"readable-former-files-delay-deletion", "internal/node/gc.TestDeletionOfTheLastRenamedFileFreesSpaceWithoutThreeMembers", []edit{
 		{"node/gc/kept_files.go", "former.confirmed < cluster.DataCount", "former.confirmed < SuccessorQuorum"},
+	}},
+	{"deleted-path-has-no-former-files", formerPathDeletionTest, []edit{
+		{"replication/history/successors.go", "f.findFormerFiles(path, &File{Version: latestVersion})", "nil"},
+	}},
+	{"prune-judges-only-the-last-file", formerPathDeletionTest, []edit{
+		{"replication/history/moved_files.go", "append(candidates, last), a.mayBeRenamed", "[][]byte{last}, a.mayBeRenamed"},
 	}},
 	{"deleted-file-counts-as-former", "internal/node/gc.TestDeletedFileIsNoFormerFile", []edit{
 		{"replication/history/successors.go", "IsBlobShared(f.reader, f.keys.allocation, extent.Blob.ID)", "true"},

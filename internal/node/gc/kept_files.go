@@ -97,6 +97,10 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 		var released []string
 		for index, kept := range page {
 			currentIndex, replacementIndex, formerIndex := 3*index, 3*index+1, 3*index+2
+			// After a deletion, only unreadable former files count, so that it frees space without three members.
+			if kept.Current == nil && check.counts[formerIndex].confirmed >= cluster.DataCount {
+				kept.Former = nil
+			}
 			// Once the current file is confirmed, a path with former files is judged like one without a file.
 			if kept.Former != nil && check.counts[currentIndex].confirmed >= SuccessorQuorum {
 				kept.Current, kept.IsMoved, currentIndex = kept.Former, true, formerIndex
@@ -205,7 +209,7 @@ func (c *Collector) finishPass(allocation cluster.AllocationID, t *tracker, pass
 func (c *Collector) logLostFile(allocation cluster.AllocationID, kept history.KeptPath) {
 	if kept.IsMoved {
 		c.logger.Warn("pruning waits because a renamed file cannot be rebuilt; `ostraka status` names its current path. "+
-			"Its earlier versions are kept at former_path: deleting a file there can release them",
+			"Its earlier versions are kept at former_path",
 			"allocation", allocation, "former_path", kept.Path)
 		return
 	}

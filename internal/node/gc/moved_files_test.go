@@ -1,6 +1,7 @@
 package gc_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -400,24 +401,93 @@ func TestRotatedFilesOfAnAbsentPathAreReleased(t *testing.T) {
 	require.Zero(t, f.getState().KeptFileCount)
 }
 
-// The prune judges a path without a file by its last one.
-func TestKnownBugDeletionAtTheFormerPathOfALostFileReleasesItsEarlierVersion(t *testing.T) {
-	f := newFixture(t, time.Second)
-	f.renameLostFile(0)
-	f.client.Put("shots/scene", "unrelated")
-	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "shots/scene"})
-	// With a fix, the earlier version stays, and the count is 2.
-	f.requireFragmentCount(5*time.Minute, 1)
+func TestDeletionAtTheFormerPathOfALostFileReleasesNoEarlierVersion(t *testing.T) {
+	const path = "shots/scene"
+	deletion := history.Change{Kind: history.ChangeDelete, Path: path}
+	for name, test := range map[string]struct {
+		putCount int
+		removal  history.Change
+	}{
+		"deleted":            {1, deletion},
+		"overwritten":        {3, deletion},
+		"overwritten often":  {20, deletion},
+		"empty, and deleted": {0, deletion},
+		"empty, and renamed": {0, history.Change{Kind: history.ChangeRename, Source: path, Path: "empty"}},
+	} {
+		for _, delays := range [][2]time.Duration{{0, 0}, {30 * time.Second, 0}, {3 * time.Minute, 0}, {0, 3 * time.Minute}} {
+			t.Run(fmt.Sprint(name, delays), func(t *testing.T) {
+				f := newFixture(t, time.Minute)
+				version := f.renameLostFile(0)
+				for range 2 {
+					f.Clock.Advance(delays[0])
+					f.applyChange(history.Change{Kind: history.ChangePut, Path: path})
+					f.overwriteFile(path, test.putCount)
+					f.Clock.Advance(delays[1])
+					f.applyChange(test.removal)
+				}
+				f.Clock.Advance(5 * time.Minute)
+				f.requireEarlierContent(path, version, "old")
+
+				f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final/take"})
+				f.requireFragmentCount(5*time.Minute, 0)
+				require.Zero(t, f.getState().KeptFileCount)
+			})
+		}
+	}
 }
 
-// The prune takes a last file that shares no content for a deleted one.
-func TestKnownBugRenameOfAnEmptyFileAtTheFormerPathReleasesTheEarlierVersion(t *testing.T) {
+func TestDeletionAtTheFormerPathOfAReadableFileFreesSpaceWithoutThreeMembers(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Minute} {
+		f := newFixture(t, time.Second)
+		f.KillNodes(8, 9, 10)
+		f.overwriteFile("log", 2)
+		f.applyChange(history.Change{Kind: history.ChangeRename, Source: "log", Path: "log.1"})
+		f.overwriteFile("log", 3)
+		f.Clock.Advance(delay)
+		f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log"})
+		f.Clock.Advance(5 * time.Minute)
+		// The renamed file remains, and at most its own earlier version.
+		require.LessOrEqual(t, f.countKeys(1, kv.SpaceFragment), 2)
+	}
+}
+
+// Above the horizon, only the batch's record distinguishes a rename from a deletion, which would release the earlier version.
+func TestUnexpiredRenameOfAFileOnSevenMembersReleasesNoEarlierVersion(t *testing.T) {
+	f := newFixture(t, 10*time.Minute)
+	f.client.Put("draft", "old")
+	version := f.getState().Head.Version
+	f.KillNodes(8, 9, 10)
+	f.client.Put("draft", "new")
+	f.Clock.Advance(15 * time.Minute)
+	require.NotZero(t, f.getState().KeptFileCount)
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"})
+	f.Clock.Advance(5 * time.Minute)
+	f.requireEarlierContent("draft", version, "old")
+}
+
+func TestDeletedLogOfASpreadAllocationIsReleased(t *testing.T) {
+	f := newSpreadFixture(t, spreadUploadTimeout)
+	for range 5 {
+		f.overwriteFile("log", 2)
+		f.applyChange(history.Change{Kind: history.ChangeRename, Source: "log", Path: "log.1"})
+		f.overwriteFile("log", 2)
+		f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log"})
+	}
+	f.requireFragmentCount(time.Minute, 1)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
+// A file counts as renamed only if its path was absent in some version.
+func TestKnownBugBatchThatRenamesALostFileAndReusesItsPathReleasesItsEarlierVersion(t *testing.T) {
 	f := newFixture(t, time.Second)
-	f.renameLostFile(0)
-	f.applyChange(history.Change{Kind: history.ChangePut, Path: "shots/scene"})
-	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "shots/scene", Path: "empty"})
-	// With a fix, the earlier version stays, and the count is 2.
-	f.requireFragmentCount(5*time.Minute, 1)
+	f.overwriteFile("draft", 2)
+	f.loseFile("draft")
+	submission := f.client.MakePut("draft", "unrelated")
+	rename := history.Change{Kind: history.ChangeRename, Source: "draft", Path: "final"}
+	submission.Operation.Changes = append([]history.Change{rename}, submission.Operation.Changes...)
+	f.client.RequireApplied(submission)
+	// With a fix, the earlier version stays, and the count is 3.
+	f.requireFragmentCount(5*time.Minute, 2)
 }
 
 // Beside a last file with fewer than SuccessorQuorum holders, a former file counts only with fewer than cluster.DataCount.

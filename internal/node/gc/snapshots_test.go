@@ -142,6 +142,16 @@ func TestDeletedSnapshotKeepsTheLastReadableVersionOfARenamedFile(t *testing.T) 
 	}
 }
 
+// A readable file counts only if it records its rename, because its path otherwise equals a deleted one.
+func TestDeletedSnapshotKeepsTheEarlierVersionOfAPinnedRenamedFileOnSevenMembers(t *testing.T) {
+	f := newFixture(t, time.Second)
+	version := f.renamePinnedFile(func() { f.createSnapshot(history.Snapshot{Name: "second"}) })
+	f.KillNodes(8, 9, 10)
+	f.deleteSnapshot("first")
+	f.requireFragmentCount(10*time.Minute, 2)
+	f.requireEarlierContent("draft", version, "pinned")
+}
+
 // Each prune of a spread allocation has KeepsReplaced, so the collector judges the recorded extents.
 func TestDeletedSnapshotReleasesTheEarlierVersionOfAReadableRenamedFile(t *testing.T) {
 	for name, isReplaced := range map[string]bool{"unchanged": false, "replaced": true} {

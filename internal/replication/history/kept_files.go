@@ -117,7 +117,7 @@ type KeptPath struct {
 	IsMoved bool
 	// Replacement, unless nil, has replaced the renamed file at the target. Only an allocation with snapshots records targets.
 	Replacement *File
-	// Former, unless nil, has the extents of the files that were renamed from the path before it got Current.
+	// Former, unless nil, has the extents of the files that were renamed from the path before it got Current, or before its deletion.
 	Former *File
 }
 

@@ -58,25 +58,41 @@ func (a *applier) recordMovedExtents(path string, file *File) {
 
 // keepAtAbsentPath keeps the file that version superseded at path, which has no current file, if a renamed file may need it.
 func (a *applier) keepAtAbsentPath(path string, version uint64) (isKept bool) {
+	// candidates has the later files that left the path absent. It also has this one, if earlier files are kept for it.
+	var candidates [][]byte
 	var last []byte
-	laterCount := 0
-	for _, value := range kv.ScanRange(a.effects.Writes, a.keys.makeOldFileKey(path, version+1), a.keys.makeOldFileKey(path, latestVersion)) {
-		last = append(last[:0], value...)
+	laterCount, lastEnd, hasLeftPath := 0, version, false
+	firstKey := a.keys.makeOldFileKey(path, version+1)
+	for key, value := range kv.ScanRange(a.effects.Writes, firstKey, a.keys.makeOldFileKey(path, latestVersion)) {
+		if isAfterGap := decodeFileHeader(value).Version > lastEnd; laterCount == 0 {
+			hasLeftPath = isAfterGap
+		} else if isAfterGap {
+			candidates, last = append(candidates, last), nil
+		}
+		last, lastEnd = append(last[:0], value...), parseSupersedingVersion(key)
 		if laterCount++; laterCount > maxScannedOldFiles {
 			break
 		}
 	}
-	a.work += scannedPathWork + laterCount*keyWork + len(last)
+	a.work += scannedPathWork + laterCount*keyWork
 	if laterCount == 0 {
 		return a.keepMovedFile(path, version)
 	}
-	// The last file was not renamed if nothing shares its content.
-	old := decodeOldFile(last)
-	isKept = laterCount > maxScannedOldFiles || old.movedExtents != nil || a.isShared(&old.File)
+	if hasLeftPath && a.state.KeptFileCount > 0 && findKeptKey(a.effects.Writes, a.keys, path, 0) != nil {
+		candidates = append(candidates, a.getValue(a.keys.makeOldFileKey(path, version)))
+	}
+	isKept = laterCount > maxScannedOldFiles || slices.ContainsFunc(append(candidates, last), a.mayBeRenamed)
 	if isKept {
 		a.keepFile(path, version)
 	}
 	return isKept
+}
+
+// mayBeRenamed judges an encoded oldFile that left its path absent. It was not renamed if nothing shares its content.
+func (a *applier) mayBeRenamed(encoded []byte) bool {
+	a.work += len(encoded)
+	old := decodeOldFile(encoded)
+	return old.movedExtents != nil || a.isShared(&old.File)
 }
 
 // keepMovedFile keeps the last file of path if version has renamed its replacement, or has renamed it while earlier ones are kept.

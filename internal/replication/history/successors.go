@@ -34,6 +34,9 @@ func (f *successorFinder) findSuccessor(path string) KeptPath {
 	kept := KeptPath{Path: path, Current: moved, IsMoved: moved != nil, Replacement: replacement}
 	if kept.IsMoved {
 		kept.Former = f.findFormerFiles(path, nil)
+	} else {
+		// The deleted file may be released, so the last stored one can be a former file too.
+		kept.Former = f.findFormerFiles(path, &File{Version: latestVersion})
 	}
 	return kept
 }
