@@ -153,6 +153,8 @@ No test has changed. After such a failure, the lines with "machine:" in `faults.
 With `-race`, the three controllers and ten nodes of `TestDiskFromBeforeASoleSurvivorRejoinsIt` need 8.5% of a core while idle, and the first creations of allocations took 120 to 220 ms of CPU each.
 A quarter of the time on one pinned, shared core gave the process only 10% of that core. It failed three times in three, always among the 300 creations that precede the scenario, with a sixth of its CPU time in TLS handshakes.
 Unpinned and in its own session, the same signals left it 16% of a core, and it passed twice in two, after about 400 s. So the process was saturated, and the test is unchanged.
+It also failed in a run of CI at a load average of about 350, in which its package took 776 s: only one node recorded a new key in time.
+Alone, at a load average of 130, none of 900 such creations took 0.7 s, and the first after the controllers' restart took under 30 ms.
 
 Two of those failures had "completed no read for 3s". By reading, `monitorProgress` abandons each read after 1 s, so a controller whose reads all take longer counts as hung. That is only a refusal, and no change was tried.
 
