@@ -165,6 +165,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-renamed-lost-files](independent-test-renamed-lost-files.md) | An attempt to break the pruning of renamed, lost files, and the search for those | Record |
 | [independent-test-copies-on-filesystems](independent-test-copies-on-filesystems.md) | An attempt to break the detection of merged working copies on five filesystems | Record |
 | [independent-test-raced-creations](independent-test-raced-creations.md) | An attempt to break the mount's creations, renames and mappings | Record |
+| [independent-test-creation-repairs](independent-test-creation-repairs.md) | An attempt to break the repairs of raced creations on a mount | Record |
+| [independent-test-second-renames](independent-test-second-renames.md) | An attempt to break pruning after a second rename, and the counts of lost files | Record |
 
 ## Measurements
 
