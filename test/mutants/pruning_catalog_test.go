@@ -40,7 +40,10 @@ var _ = registerMutants([]mutant{
 		{"replication/history/successors.go", "f.findFormerFiles(path, nil)", "nil"},
 	}},
 	{"unconfirmed-last-file-hides-former-files", secondRenameTest, []edit{
-		{"node/gc/kept_files.go", "former.confirmed < cluster.DataCount", "false"},
+		{"node/gc/kept_files.go", "former.confirmed < cluster.DataCount", "former.confirmed < 0"},
+	}},
+	{"former-file-starts-timeout-of-last-file", "internal/node/gc.TestReleasedContentOfAFormerFileStartsNoLostFileTimeout", []edit{
+		{"node/gc/kept_files.go", "entry.unconfirmed = slices.Concat(", "entry.counts, entry.unconfirmed = former, slices.Concat("},
 	}},
 	{"readable-former-files-delay-deletion", "internal/node/gc.TestDeletionOfTheLastRenamedFileFreesSpaceWithoutThreeMembers", []edit{
 		{"node/gc/kept_files.go", "former.confirmed < cluster.DataCount", "former.confirmed < SuccessorQuorum"},

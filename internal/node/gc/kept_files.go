@@ -115,7 +115,7 @@ func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *release
 				entry := movedPath{kept, counts, check.unconfirmed[currentIndex]}
 				// Beside an unconfirmed last file, only unreadable former files count, so that a deletion frees space without three members.
 				if former := check.counts[formerIndex]; currentIndex != formerIndex && former.confirmed < cluster.DataCount {
-					entry.counts = holderCounts{min(counts.confirmed, former.confirmed), min(counts.possible, former.possible)}
+					// entry.counts stays that of the last file, because Timeouts.LostFile also releases what that file protects.
 					entry.unconfirmed = slices.Concat(entry.unconfirmed, check.unconfirmed[formerIndex])
 				}
 				pass.moved[kept.Path] = entry

@@ -508,3 +508,51 @@ func TestKnownBugDeletionOfALaterRenamedFileReleasesTheEarlierVersionOfAFileOnSe
 	f.requireFragmentCount(5*time.Minute, 1)
 	require.Equal(t, "first", f.client.Get("first"))
 }
+
+func TestTimeoutOfAFormerFileReleasesNoEarlierVersionOfARenamedFileOnSevenMembers(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.Collection.Timeouts.LostFile = 10 * time.Minute
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.Clock.Advance(time.Minute)
+	f.renameLostFile(0)
+	f.client.Put("shots/scene", "intact")
+	version := f.getState().Head.Version
+	// These members are among the 5 holders of the lost file, so the running ones prove that it is lost.
+	f.KillNodes(3, 4, 5)
+	f.client.Put("shots/scene", "on seven members")
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "shots/scene", Path: "second"})
+	f.Clock.Advance(20 * time.Minute)
+	f.requireEarlierContent("shots/scene", version, "intact")
+
+	// The timeout applies once the last file has SuccessorQuorum holders.
+	f.RestartNodes(3, 4, 5)
+	f.requireFragmentCount(20*time.Minute, 2)
+	require.Zero(t, f.getState().KeptFileCount)
+}
+
+func TestReleasedContentOfAFormerFileStartsNoLostFileTimeout(t *testing.T) {
+	f := newSpreadFixture(t, spreadUploadTimeout)
+	f.Collection.Timeouts.LostFile = time.Minute
+	f.RestartNodes(f.Group.GetNodes()...)
+	f.Clock.Advance(time.Minute)
+	rotation := history.Change{Kind: history.ChangeRename, Source: "log", Path: "log.1"}
+	f.overwriteFile("log", 1)
+	f.createSnapshot(history.Snapshot{Name: "nightly"})
+	f.overwriteFile("log", 1)
+	f.applyChange(rotation)
+	f.Clock.Advance(time.Minute)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log.1"})
+	f.requireFragmentCount(time.Minute, 1)
+	f.overwriteFile("log", 1)
+	f.Clock.Advance(time.Minute)
+
+	f.KillNodes(8, 9, 10)
+	f.overwriteFile("log", 1)
+	f.applyChange(rotation)
+	f.deleteSnapshot("nightly")
+	f.requireFragmentCount(10*time.Minute, 3)
+
+	f.RestartNodes(8, 9, 10)
+	f.requireFragmentCount(10*time.Minute, 1)
+	require.Zero(t, f.getState().KeptFileCount)
+}
