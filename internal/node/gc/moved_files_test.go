@@ -556,3 +556,21 @@ func TestReleasedContentOfAFormerFileStartsNoLostFileTimeout(t *testing.T) {
 	f.requireFragmentCount(10*time.Minute, 1)
 	require.Zero(t, f.getState().KeptFileCount)
 }
+
+// A release takes all kept files of a path or none, also if no kept file precedes the lost one.
+func TestKnownBugLostFileKeepsLaterSavesThroughItsTemporaryPath(t *testing.T) {
+	const saveCount = 5
+	f := newFixture(t, time.Minute)
+	f.client.Put("temporary", "lost")
+	f.loseFile("temporary")
+	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "temporary", Path: "first"})
+	for range saveCount {
+		f.overwriteFile("temporary", 1)
+		f.applyChange(history.Change{Kind: history.ChangeRename, Source: "temporary", Path: "report"})
+	}
+	// With a fix, only "first" and "report" stay, and the count is 2.
+	f.requireFragmentCount(5*time.Minute, 1+saveCount)
+
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "first"})
+	f.requireFragmentCount(5*time.Minute, 1)
+}
