@@ -16,3 +16,10 @@ The wait is now the longest that a controller allowed before the first fix, so a
 **Cost.** While a data group has lost files and the status is polled, one member of each owner can spend a core on the search, and holds a snapshot for its duration. Such a status takes up to 2 s longer. After a timeout, the counts are as old as the previous search. A status that joins a running search has the counts from its start.
 
 **What remains.** A status during the first search names nothing, and does not say that it searches: `TestKnownBugStatusNamesNoFileOfALostDataAllocationDuringTheFirstSearch`. A change of the set of lost blobs, or of the member that is asked, starts that again.
+
+Another independent test, by a model, saw these limits on 7f5cd9f8, mostly on an overloaded machine:
+
+- Beside a poller, or after a search's timeout, the count lagged by up to 4 deletions. It once rose from 1,002 to 1,005, when another member answered with its older result. 789ef861 was exact beside a poller with 400,000 files, under less load.
+- If the searching member pauses during a status, that status counts 0, as on 789ef861.
+- Of 288 statuses, 48 at a time, 6 counted 0. On 789ef861, 257 did.
+- Once, at a load average of 370, 82 of 96 concurrent statuses timed out, and 9 said `unavailable`. That did not repeat in 4 more rounds.
