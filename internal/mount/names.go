@@ -227,14 +227,16 @@ func (f *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return err
 		}
 		defer n.releaseLock()
-		var isConflictCopy, isUnpublished bool
+		var isOutdated, isUnpublished bool
 		f.runLocked(func() {
-			if isConflictCopy, isUnpublished = n.name != name, n.isUnpublished(); isUnpublished {
+			// A save that held the lock may have dropped the file, or made it a conflict copy.
+			isOutdated = n.name != name || n.isDroppedCreation()
+			if isUnpublished = n.isUnpublished() && !n.isDroppedCreation(); isUnpublished {
 				n.markRemoved(new(history.Result))
 			}
 		})
 		switch {
-		case isConflictCopy || n.fileType.IsDir():
+		case isOutdated || n.fileType.IsDir():
 			return errOutdatedNode
 		case isUnpublished:
 			return nil

@@ -137,6 +137,11 @@ func (n *node) getPath() string {
 // isUnpublished reports whether the node is a new file that other mounts cannot see yet.
 func (n *node) isUnpublished() bool { return n.fileType.IsRegular() && !n.entry.isStored() }
 
+// isDroppedCreation reports whether the node is a new file that has lost its edit and its name, which another file may have.
+func (n *node) isDroppedCreation() bool {
+	return n.isUnpublished() && n.edit == nil && !n.isUnlinked && !n.isAttached()
+}
+
 // isEmptyCreation reports whether the node is an unpublished file without content. It must not hide another mount's save of its name.
 func (n *node) isEmptyCreation() bool {
 	return n.isUnpublished() && n.creation != nil && n.getSize() == 0

@@ -177,3 +177,20 @@ func testDroppedCreationGetsNoLock(t *testing.T, f *fixture) {
 	require.ErrorIs(t, lockFile(remaining, unix.LOCK_EX|unix.LOCK_NB), syscall.EIO)
 	require.ErrorIs(t, lockFile(creator.openFile("lock", os.O_RDONLY|os.O_CREATE), unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
 }
+
+// testUnlinkAfterLateCreation needs an unlink during the save at a release. One that precedes the release removes only the new file.
+func testUnlinkAfterLateCreation(t *testing.T, f *fixture) {
+	const attemptCount = 30
+	for index := range attemptCount {
+		name := fmt.Sprint("file-", index)
+		late := f.first.openFile(name, os.O_RDWR|os.O_CREATE)
+		f.PutFile(name, []byte("record"))
+		require.NoError(t, late.Close())
+		require.NoError(t, syscall.Unlink(f.first.getPath(name)))
+		if _, err := f.Stat(t.Context(), name); err != nil {
+			require.ErrorIs(t, err, client.ErrNotFound)
+			return
+		}
+	}
+	t.Fatalf("none of %d unlinks deleted the stored file", attemptCount)
+}
