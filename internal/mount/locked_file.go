@@ -43,8 +43,12 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 		return failure
 	}
 	e := n.edit
+	if e.size == 0 {
+		created.attributes = e.attributes.applyTo(created.attributes)
+	}
 	err := f.commitNewEntry(ctx, parent, name, &created, nil)
 	isTaken := errors.Is(err, syscall.EEXIST)
+	lacksAttributes := isTaken && e.size == 0 && len(e.attributes) > 0
 	if isTaken {
 		created, err = f.readOwnName(ctx, n)
 		f.runLocked(func() { isTaken = !n.isOwnEmptyCreation(&created) })
@@ -55,9 +59,12 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	// An empty edit must not remain, because a lock takes it for a truncation. A file that has lost the name needs no attributes.
-	if e.size == 0 && len(e.attributes) > 0 {
-		if err := f.commitEditAttributes(ctx, n, &created); err != nil && !errors.Is(err, engine.ErrConditionFailed) {
+	// An empty edit must not remain, because a lock takes it for a truncation.
+	if lacksAttributes {
+		if err := f.commitEditAttributes(ctx, n, &created); errors.Is(err, engine.ErrConditionFailed) {
+			// The file has lost the name. A later save of n takes the attributes from its entry.
+			created.attributes = e.attributes.applyTo(created.attributes)
+		} else if err != nil {
 			return err
 		}
 	}

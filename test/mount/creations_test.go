@@ -194,3 +194,14 @@ func testUnlinkAfterLateCreation(t *testing.T, f *fixture) {
 	}
 	t.Fatalf("none of %d unlinks deleted the stored file", attemptCount)
 }
+
+// testLockStoresModeWithName requires one commit, because a deletion or a rename could precede a second one.
+func testLockStoresModeWithName(t *testing.T, f *fixture) {
+	f.PutFile("reference", nil)
+	previousVersion := f.RequireFile("reference", nil).Version
+	created := f.first.openFile("file", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, created.Chmod(0o600))
+	require.NoError(t, lockRange(created, unix.F_WRLCK, 0, 0))
+	require.Equal(t, previousVersion+1, f.RequireFile("file", nil).Version)
+	require.EqualValues(t, 0o600, f.second.statFile("file").Mode&0o777)
+}
