@@ -215,7 +215,11 @@ func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse
 		return err
 	}
 	defer n.releaseLock()
-	var isLocal, isOpen bool
+	var isLocal, isOpen, isOutdated bool
+	// Without a descriptor, the call has used a cached name.
+	if f.runLocked(func() { isOutdated = n.isDroppedCreation() && len(n.handles) == 0 && len(n.branches) == 0 }); isOutdated {
+		return errOutdatedNode
+	}
 	if f.runLocked(func() { isLocal, isOpen = n.changeAttributesLocally(sender, changes), len(n.handles) > 0 }); isLocal {
 		return nil
 	}

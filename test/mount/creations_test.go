@@ -205,3 +205,14 @@ func testLockStoresModeWithName(t *testing.T, f *fixture) {
 	require.Equal(t, previousVersion+1, f.RequireFile("file", nil).Version)
 	require.EqualValues(t, 0o600, f.second.statFile("file").Mode&0o777)
 }
+
+func testChmodAfterLateCreation(t *testing.T, f *fixture) {
+	creator, waitForSaves := f.startMeteredMount()
+	late := creator.openFile("file", os.O_RDWR|os.O_CREATE)
+	f.PutFile("file", []byte("record"))
+	require.NoError(t, late.Close())
+	waitForSaves(1)
+	require.NoError(t, os.Chmod(creator.getPath("file"), 0o600))
+	f.RequireFile("file", []byte("record"))
+	require.EqualValues(t, 0o600, f.second.statFile("file").Mode&0o777)
+}

@@ -44,6 +44,7 @@ func TestLocks(t *testing.T) {
 		"ExtensionReachesOtherInode": testExtensionReachesOtherInode,
 		"LockGivesSizeToJoinedInode": testLockGivesSizeToJoinedInode,
 		"LockedAppendKeepsSize":      testLockedAppendKeepsSize,
+		"ChmodAfterLateCreation":     testChmodAfterLateCreation,
 		"LockStoresModeWithName":     testLockStoresModeWithName,
 		"UnlinkAfterLateCreation":    testUnlinkAfterLateCreation,
 	})
