@@ -20,7 +20,8 @@ var errDroppedCreation = errors.New("the new file was never stored; open it agai
 
 // publishName precedes a lock. It stores a new file without its content, so that all mounts lock the same ID.
 // If another mount has created the name first, n becomes that file, as if it had been opened later.
-func (f *fileSystem) publishName(ctx context.Context, n *node) error {
+// With isForAppend it precedes an open, and adopts only an empty file, because the creator could overwrite unseen content.
+func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool) error {
 	if err := n.acquireLock(ctx); err != nil {
 		return err
 	}
@@ -38,6 +39,9 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 		if failure == nil && n.isUnpublished() && n.edit == nil && !n.isUnlinked {
 			failure = errDroppedCreation
 		}
+		if isForAppend {
+			isNeeded, failure = isNeeded && failure == nil && n.edit.isOnlyCreation, nil
+		}
 	}); !isNeeded || failure != nil {
 		// The holder would read refused content, and a lock on a conflict copy would not exclude the users of the file.
 		return failure
@@ -52,6 +56,9 @@ func (f *fileSystem) publishName(ctx context.Context, n *node) error {
 	if isTaken {
 		created, err = f.readOwnName(ctx, n)
 		f.runLocked(func() { isTaken = !n.isOwnEmptyCreation(&created) })
+		if err == nil && isTaken && isForAppend && (created.size > 0 || !created.isPresent() || !created.fileType.IsRegular()) {
+			return errOutdatedNode
+		}
 		if err == nil && isTaken && (!created.isPresent() || !created.fileType.IsRegular() || e.size > 0) {
 			return f.saveEdit(n)
 		}

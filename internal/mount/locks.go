@@ -179,7 +179,7 @@ func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait
 				return err
 			}
 		}
-		if err := f.publishName(ctx, n); err != nil {
+		if err := f.publishName(ctx, n, false); err != nil {
 			return err
 		}
 		h, isWithdrawn := f.getHandle(in.Fh), false

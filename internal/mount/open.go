@@ -91,6 +91,19 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 	}
 	var h *fileHandle
 	refused := f.takeReopening(header.Pid)
+	// An append needs a stored file, as in Create.
+	var isEmptyCreation bool
+	if mask&fuse.W_OK != 0 && flags&(syscall.O_APPEND|syscall.O_TRUNC) == syscall.O_APPEND {
+		f.runLocked(func() { isEmptyCreation = n.isEmptyCreation() })
+	}
+	if isEmptyCreation {
+		if err := f.publishName(ctx, n, true); err != nil {
+			if errors.Is(err, errOutdatedNode) && !refused.isRepeatedBy(n) {
+				f.expectReopening(header.Pid, n)
+			}
+			return err
+		}
+	}
 	isRead := mask&fuse.R_OK != 0 && flags&syscall.O_TRUNC == 0
 	err := f.useCurrentFile(ctx, n, refused, isRead, func() error {
 		if err := n.checkAccess(header.Uid, mask); err != nil {

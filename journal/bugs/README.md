@@ -454,6 +454,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Partly open: [An unlink of a raced creation deleted nothing](unlink-of-raced-creation-deleted-nothing.md)
 - [A deletion during the first lock of a new file dropped its mode](lock-raced-by-deletion-dropped-mode.md)
 - [A `chmod` after a raced creation changed nothing](chmod-after-raced-creation-was-dropped.md)
+- [An append to a file that was only created replaced another append](append-to-unpublished-creation-replaced-file.md)
 - [A lock on a new file that was never stored excluded nobody](lock-on-dropped-creation.md)
 - [A marker that could not be renamed hid a merge, or made each edit a conflict](marker-was-not-replaced.md)
 - Partly open: [`put -r` and `restore --dry-run` took a lost file for an intact one](commands-on-lost-files.md)

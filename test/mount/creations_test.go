@@ -216,3 +216,33 @@ func testChmodAfterLateCreation(t *testing.T, f *fixture) {
 	f.RequireFile("file", []byte("record"))
 	require.EqualValues(t, 0o600, f.second.statFile("file").Mode&0o777)
 }
+
+func testAppendToCreationKeepsOtherAppend(t *testing.T, f *fixture) {
+	for _, mode := range []string{"last-writer-wins", "strict"} {
+		f.Cluster.MustRun("allocation", "set", f.GetName(), "--conflict-mode", mode)
+		created := f.first.openFile(mode, os.O_RDWR|os.O_CREATE)
+		appender, other := f.first.openFile(mode, os.O_WRONLY|os.O_APPEND), f.second.openFile(mode, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		writeText(t, other, "other,")
+		require.NoError(t, other.Close())
+		writeText(t, appender, "own")
+		require.NoError(t, appender.Close())
+		require.NoError(t, created.Close())
+		f.RequireFile(mode, []byte("other,own"))
+	}
+
+	early := f.first.openFile("empty", os.O_RDWR|os.O_CREATE)
+	f.PutFile("empty", nil)
+	appender := f.first.openFile("empty", os.O_WRONLY|os.O_APPEND)
+	writeText(t, appender, "own")
+	require.NoError(t, appender.Close())
+	require.NoError(t, early.Close())
+	f.RequireFile("empty", []byte("own"))
+
+	// If the name has content before the open with O_APPEND, the creator's write still conflicts.
+	late := f.first.openFile("taken", os.O_RDWR|os.O_CREATE)
+	f.PutFile("taken", []byte("record"))
+	require.NoError(t, f.first.openFile("taken", os.O_WRONLY|os.O_APPEND).Close())
+	writeText(t, late, "late")
+	require.ErrorIs(t, late.Close(), syscall.ESTALE)
+	f.RequireFile("taken", []byte("record"))
+}

@@ -41,12 +41,13 @@ func TestLocks(t *testing.T) {
 		"LockAfterChmodKeepsContent":    testLockAfterChmodKeepsContent, "DroppedCreationGetsNoLock": testDroppedCreationGetsNoLock,
 		"WaiterReadsNoConflictCopy": testWaiterReadsNoConflictCopy,
 		"EachMappingGetsConflict":   testEachMappingGetsConflict, "SavedMappingGetsNoLaterConflict": testSavedMappingGetsNoLaterConflict,
-		"ExtensionReachesOtherInode": testExtensionReachesOtherInode,
-		"LockGivesSizeToJoinedInode": testLockGivesSizeToJoinedInode,
-		"LockedAppendKeepsSize":      testLockedAppendKeepsSize,
-		"ChmodAfterLateCreation":     testChmodAfterLateCreation,
-		"LockStoresModeWithName":     testLockStoresModeWithName,
-		"UnlinkAfterLateCreation":    testUnlinkAfterLateCreation,
+		"ExtensionReachesOtherInode":       testExtensionReachesOtherInode,
+		"LockGivesSizeToJoinedInode":       testLockGivesSizeToJoinedInode,
+		"LockedAppendKeepsSize":            testLockedAppendKeepsSize,
+		"AppendToCreationKeepsOtherAppend": testAppendToCreationKeepsOtherAppend,
+		"ChmodAfterLateCreation":           testChmodAfterLateCreation,
+		"LockStoresModeWithName":           testLockStoresModeWithName,
+		"UnlinkAfterLateCreation":          testUnlinkAfterLateCreation,
 	})
 }
 
