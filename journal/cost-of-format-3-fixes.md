@@ -36,3 +36,10 @@ With 15d5827d, which also computes the MD5 of each new file:
 |---|---|---|---|
 | Studio mix, op/s | 31,769; 31,452; 32,208 | 30,025; 30,091; 29,582 | 0.95 |
 | PUT 4 KiB, op/s | 15,522; 15,604; 15,807 | 14,244; 13,666; 13,260 | 0.88 |
+
+With 026d8dc9, shortly before the release. The host withheld 33 to 50% of the CPU time, so this series shows little:
+
+| Workload | ddfcc8e | 026d8dc9 | Ratio of medians |
+|---|---|---|---|
+| Studio mix, op/s | 10,242; 13,248; 7,627 | 10,826; 6,847; 8,338 | 0.81 |
+| PUT 4 KiB, op/s | 5,742; 6,670; 4,403 | 4,902; 3,601; 4,511 | 0.79 |

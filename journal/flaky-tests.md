@@ -184,3 +184,12 @@ At load averages of 100 to 400, `test/faults` passed ten runs in ten without `-r
 
 `TestConcurrentCreationsHaveOneWinnerForEachName` timed out once more with `-race`, beside seven other tests in its process. It needs 4 s of CPU, and its 400 calls have 6 s.
 Alone it passed three times in three, at a load average of 350. It is now not parallel. Its workload, timeouts and assertions are unchanged.
+
+## Loops and CI before the release
+
+On 789ef861, `test/faults` passed ten runs in ten without `-race`, in 211 to 353 s. A loop with `-race` began beside it, and was stopped to lower the load.
+Its first run failed with 21 requests that had no answer in time, at a load average of 250 to 320, and with no wrong answer.
+Its second run passed.
+
+CI on 54835afd ran beside other tests, at load averages of up to 400, and took 1,846 s. It failed only in `TestDiskFromBeforeASoleSurvivorRejoinsIt` with `-race`:
+a creation had an unknown outcome, because one node instead of seven had recorded it in time. That fits [its saturation](#a-sole-survivors-test-on-a-fraction-of-a-core), and the test is unchanged.
