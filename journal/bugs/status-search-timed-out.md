@@ -17,7 +17,7 @@ The wait is now the longest that a controller allowed before the first fix, so a
 
 **What remains.** A status during the first search names nothing, and does not say that it searches: `TestKnownBugStatusNamesNoFileOfALostDataAllocationDuringTheFirstSearch`. A change of the set of lost blobs, or of the member that is asked, starts that again.
 
-Another independent test, by a model, saw these limits on 7f5cd9f8, mostly on an overloaded machine:
+[Another independent test](../independent-test-second-renames.md), by a model, saw these limits on 7f5cd9f8, mostly on an overloaded machine:
 
 - Beside a poller, or after a search's timeout, the count lagged by up to 4 deletions. It once rose from 1,002 to 1,005, when another member answered with its older result. 789ef861 was exact beside a poller with 400,000 files, under less load.
 - If the searching member pauses during a status, that status counts 0, as on 789ef861.
