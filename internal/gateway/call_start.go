@@ -17,7 +17,7 @@ import (
 const (
 	// startMarkDelay is how long an attempt transfers content before it marks its start, which costs a version.
 	startMarkDelay = time.Second
-	// minEndedCallCount start times of failed attempts are always retained, and as many of applied ones.
+	// minEndedCallCount start times of failed attempts are always retained, and as many of handed-over and of applied ones.
 	minEndedCallCount = 128 << 10
 )
 
@@ -44,6 +44,8 @@ type openCalls struct {
 	mutex   sync.Mutex
 	running map[cluster.UniqueID]callStart
 	failed  recentMap[cluster.UniqueID, failedCall]
+	// handedOver is separate from failed, so that a large handover evicts no attempt of this gateway.
+	handedOver recentMap[cluster.UniqueID, failedCall]
 	// applied matters if the members have lost the result, as with its bucket.
 	applied recentMap[cluster.UniqueID, callStart]
 }
@@ -60,7 +62,8 @@ func (c *openCalls) findStart(id cluster.UniqueID) callStart {
 	defer c.mutex.Unlock()
 	failed, _ := c.failed.findValue(id)
 	appliedStart, _ := c.applied.findValue(id)
-	return mergeCallStarts(mergeCallStarts(failed.start, appliedStart), c.running[id])
+	handedOver, _ := c.handedOver.findValue(id)
+	return mergeCallStarts(mergeCallStarts(failed.start, handedOver.start), mergeCallStarts(appliedStart, c.running[id]))
 }
 
 // beginAttempt sets r.callStart. endAttempt must follow.
@@ -82,8 +85,10 @@ func (c *openCalls) endAttempt(r *request, hasFailed bool) {
 	if hasFailed {
 		// A concurrent attempt may have failed meanwhile. A first one may be a new call with a reused ID.
 		if failed, _ := c.failed.findValue(id); r.attempt > 1 {
-			r.callStart = mergeCallStarts(failed.start, r.callStart)
+			handedOver, _ := c.handedOver.findValue(id)
+			r.callStart = mergeCallStarts(mergeCallStarts(failed.start, handedOver.start), r.callStart)
 		}
+		c.handedOver.deleteValue(id)
 		c.failed.setValue(id, failedCall{r.callStart, time.Now()}, minEndedCallCount)
 	} else if !r.mayReuseID() {
 		c.applied.setValue(id, r.callStart, minEndedCallCount)

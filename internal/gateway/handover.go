@@ -220,18 +220,21 @@ func (h *handler) handOverAttempts(ctx context.Context) {
 }
 
 // listFailedAttempts includes those that other gateways have handed over, so they outlast a rolling restart.
+// The local ones come last, because the receiver retains only the end of a long list. It merges entries with the same ID.
 func (c *openCalls) listFailedAttempts() (attempts []engine.FailedAttempt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	calls := map[cluster.UniqueID]failedCall{}
-	maps.Copy(calls, c.failed.earlier)
-	maps.Copy(calls, c.failed.recent)
-	for id, call := range calls {
-		if failureAge := time.Since(call.failureTime); failureAge < maxRepetitionDelay {
-			attempts = append(attempts, engine.FailedAttempt{ID: id, Age: time.Since(call.start.time), FailureAge: failureAge})
+	for _, source := range []*recentMap[cluster.UniqueID, failedCall]{&c.handedOver, &c.failed} {
+		calls := map[cluster.UniqueID]failedCall{}
+		maps.Copy(calls, source.earlier)
+		maps.Copy(calls, source.recent)
+		for id, call := range calls {
+			if failureAge := time.Since(call.failureTime); failureAge < maxRepetitionDelay {
+				attempts = append(attempts, engine.FailedAttempt{ID: id, Age: time.Since(call.start.time), FailureAge: failureAge})
+			}
 		}
 	}
-	return attempts
+	return attempts[max(0, len(attempts)-2*minEndedCallCount):]
 }
 
 // addFailedAttempts counts none as a first attempt. Each start is late by the unbounded delay of the handover,
@@ -241,11 +244,11 @@ func (c *openCalls) addFailedAttempts(attempts []engine.FailedAttempt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, attempt := range attempts {
-		call, _ := c.failed.findValue(attempt.ID)
+		call, _ := c.handedOver.findValue(attempt.ID)
 		call.start = mergeCallStarts(call.start, callStart{time: now.Add(-attempt.Age)})
 		if failureTime := now.Add(-attempt.FailureAge); failureTime.After(call.failureTime) {
 			call.failureTime = failureTime
 		}
-		c.failed.setValue(attempt.ID, call, minEndedCallCount)
+		c.handedOver.setValue(attempt.ID, call, minEndedCallCount)
 	}
 }

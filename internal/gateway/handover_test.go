@@ -136,3 +136,32 @@ func TestKnownBugRemovalOfARunningGatewayCountsAsACrash(t *testing.T) {
 	require.True(t, d.hasCrashEvidence(nil, nil), "the bug no longer shows")
 	t.Skip("known bug: a removed gateway cannot hand its attempts over, so their repetitions get 500 for a recently changed key")
 }
+
+func TestLargeHandoverEvictsNoLocalAttempt(t *testing.T) {
+	var calls openCalls
+	local := &request{attempt: 1, callStart: callStart{time.Now(), true}}
+	calls.endAttempt(local, true)
+	attempts := make([]engine.FailedAttempt, 2*minEndedCallCount)
+	for index := range attempts {
+		attempts[index].ID.Sequence = local.getCallID().Sequence + 1 + uint64(index)
+	}
+	calls.addFailedAttempts(attempts)
+	require.Equal(t, local.callStart, calls.findStart(local.getCallID()))
+
+	attempts = calls.listFailedAttempts()
+	require.Equal(t, 2*minEndedCallCount, len(attempts))
+	var receiver openCalls
+	receiver.addFailedAttempts(attempts)
+	require.NotZero(t, receiver.findStart(local.getCallID()), "the next handover must retain the local attempt too")
+}
+
+func TestOnlyAFirstAttemptReplacesAHandedOverStart(t *testing.T) {
+	for _, attempt := range []uint32{1, 2} {
+		var calls openCalls
+		local := &request{attempt: attempt, callStart: callStart{time.Now(), attempt == 1}}
+		startTime := local.callStart.time
+		calls.addFailedAttempts([]engine.FailedAttempt{{ID: local.getCallID(), Age: time.Hour}})
+		calls.endAttempt(local, true)
+		require.Equal(t, attempt == 1, calls.findStart(local.getCallID()).time.Equal(startTime), "attempt %d", attempt)
+	}
+}

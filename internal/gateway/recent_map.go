@@ -16,3 +16,8 @@ func (m *recentMap[K, V]) setValue(key K, value V, minCount int) {
 	}
 	m.recent[key] = value
 }
+
+func (m *recentMap[K, V]) deleteValue(key K) {
+	delete(m.recent, key)
+	delete(m.earlier, key)
+}
