@@ -34,3 +34,19 @@ Each has a passing control. The README lists none of them; docs/s3.md mentions t
 At a load average of about 180, the new standalone tests passed 8 runs, seven cases of `TestS3` 12, and all of `TestS3` one.
 
 **Not shown, and leads.** A repeated DeleteObjects with a duplicate key and a false ETag got no 500 in one try. s5cmd and restic stored correct data over HTTPS, but mostly finished before a fault. Not tried: network partitions, virtual-host style, ffmpeg behind NAT, and a handover of very many attempts. The handover's retries reuse one `Age`, which may give find 1 without a pause.
+
+## Test coverage of the repairs
+
+A second tester, a model, removed five parts of the repairs in one build, which passed the tests of repetitions, crashes, handovers and pauses.
+
+| Part | Test since then |
+|---|---|
+| The refresh of the running marker | `TestRefreshedMarkerDatesACrashAfterALongUptime` |
+| The call of `recordRestarts` in `backdateRepetition` | None |
+| The `crashAge` that `handOverAttempts` sends | None |
+| The repetition of a slow handover | None |
+| The branch for `isStartUncertain` in `backdateRepetition` | None |
+
+`TestRepetitionAfterOrderlyRestarts` silently discarded up to 9 setups, and so passed a build in which each first start counted as a crash.
+It now logs each, and fails on persistent evidence of a crash in the first setup, unless the cluster is older than `HeartbeatTimeout`.
+After that age or a discarded setup, a stall can have caused the evidence, so the setup is still repeated.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -93,6 +94,18 @@ func TestRunningMarkerDatesACrash(t *testing.T) {
 	require.False(t, hasSeenCrash, "start after an old crash")
 	hasSeenCrash, _ = startProcess()
 	require.True(t, hasSeenCrash, "start after a further crash")
+}
+
+func TestRefreshedMarkerDatesACrashAfterALongUptime(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		new(handler).createRunningMarker(t.Context(), directory)
+		time.Sleep(2 * maxRepetitionDelay)
+		synctest.Wait()
+		info, err := os.Stat(filepath.Join(directory, runningMarkerName))
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now(), info.ModTime(), markerRefreshInterval)
+	})
 }
 
 func TestRestartWithoutHandoverIsACrash(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -195,11 +196,14 @@ func testKnownBugRepetitionAfterACrashRefusesItsOwnFile(f *fixture) {
 }
 
 // A recent crash would hide these cases, so they need their own cluster.
-// A stall of the machine is a fault for the gateways, so the setup is repeated until it had none. No assertion is repeated.
+// A stall of the machine is a fault for the gateways, so a setup is repeated after a slow stop or a possible expiry of a lease.
+// No assertion is repeated.
 func TestRepetitionAfterOrderlyRestarts(t *testing.T) {
 	t.Parallel()
 	// An earlier exit proves that the peer has confirmed the handover within less than overlapMargin.
 	const handoverTimeout, maxSetupCount = 2 * time.Second, 10
+	clustertest.GetBinary(t) // The build must not count toward clusterAge.
+	clusterStartTime := time.Now()
 	cluster := clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1})
 	var f, other *fixture
 	for setupIndex := 0; ; setupIndex++ {
@@ -214,11 +218,19 @@ func TestRepetitionAfterOrderlyRestarts(t *testing.T) {
 		f.renameDirectory("draft/", "review/")
 		f.renameDirectory("review/", "renamed-save/")
 		other.storeSavesOfAColleague()
-		hadCrashEvidence, stopTime := f.isOwnFileRefused(), time.Now()
+		hadCrashEvidence, clusterAge := f.isOwnFileRefused(), time.Since(clusterStartTime)
+		// Before any stop or expiry of a lease, only a slow answer justifies a refusal, and that is transient.
+		if hadCrashEvidence && setupIndex == 0 && clusterAge < health.HeartbeatTimeout {
+			require.Eventually(t, func() bool { return !f.isOwnFileRefused() }, time.Minute, 50*time.Millisecond,
+				"evidence of a crash without a fault at clusterAge=%v", clusterAge)
+		}
+		stopTime := time.Now()
 		f.stopGateway("gateway-0")
-		if !hadCrashEvidence && time.Since(stopTime) < handoverTimeout {
+		stopDuration := time.Since(stopTime)
+		if !hadCrashEvidence && stopDuration < handoverTimeout {
 			break
 		}
+		t.Logf("discarding setup %d: hadCrashEvidence=%t, stopDuration=%v, clusterAge=%v", setupIndex, hadCrashEvidence, stopDuration, clusterAge)
 		f.stopGateway("gateway-1")
 		cluster.Start("gateway-0", "gateway-1")
 	}
@@ -279,4 +291,18 @@ func TestKnownBugRepetitionAfterAllGatewaysStoppedReplacesASave(t *testing.T) {
 	f.restartAllGateways()
 	f.asAttempt(2).mustPut("saved", makeData(2))
 	t.Skip("known bug: the repetition replaces a save with the same access key that has overlapped its lost first attempt")
+}
+
+// The start of a gateway counts as a loss of its attempts, as a stop does.
+func TestKnownBugRepetitionRefusesItsOwnFileAfterManyRenames(t *testing.T) {
+	t.Parallel()
+	const renameCount = 16
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
+	f.mustPut("0/file", makeData(1))
+	for index := range renameCount {
+		f.renameDirectory(fmt.Sprint(index, "/"), fmt.Sprint(index+1, "/"))
+	}
+	_, err := f.asAttempt(2).put(fmt.Sprint(renameCount, "/file"), makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+	t.Skip("known bug: a repetition without a known first attempt cannot replace its client's file after 16 recent renames")
 }

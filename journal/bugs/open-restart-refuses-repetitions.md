@@ -24,3 +24,5 @@ Another key's change of a prefix in the same batch, which was ignored, now prote
 | A stopping gateway hands its failed attempts to the others, or to its successor | The [handover](repetition-of-lost-attempt.md) exists now, but an orderly stop still counts. To end that is not tried: a starting gateway would have to know that its predecessor's attempts are with a running peer |
 
 **Tests.** Both scripts, in `test/knownbugs/testdata`. The second is a race, and can pass.
+
+**A fourth case.** A later tester, a model, got 500 for a client's own file after 16 renames in 2 minutes; 15 passed. That is the limit of [the search for its author](repetition-replaced-renamed-save.md). No fix was tried. Its test is `TestKnownBugRepetitionRefusesItsOwnFileAfterManyRenames`.
