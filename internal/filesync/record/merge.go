@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"syscall"
 	"time"
 
@@ -142,10 +141,6 @@ func (s *store) findMerge(transaction *bbolt.Tx) (m merge, err error) {
 		switch writtenAt := database.ModTime.GetTime().UnixNano(); {
 		case createdAt < writtenAt && writtenAt < database.ChangeTime:
 			m.arrivedAt = database.ChangeTime
-			// rsync without --times gives the database of a fresh copy these times too. It creates the marker before most files.
-			if updatedAt := getUpdateTime(transaction); updatedAt < uint64(createdAt) && slices.Contains(markers, updatedAt) {
-				m.arrivedAt = localfs.StatDirectory(s.getMarkerPath(updatedAt)).BirthTime
-			}
 		case writtenAt < createdAt && len(markers) > 0:
 			// A chmod advances the database's change time, and rsync --inplace keeps its birth time. Only copying creates a marker here.
 			if markedAt := localfs.StatDirectory(s.getMarkerPath(markers[len(markers)-1])).BirthTime; createdAt < markedAt {

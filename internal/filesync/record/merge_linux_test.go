@@ -89,18 +89,15 @@ func TestKnownBugArrivalWithoutBirthTimesNeedsAnOlderLockFile(t *testing.T) {
 }
 
 // rsync without --times writes the database under a temporary name, and then renames it.
-func TestFreshCopyWithoutTimesArrivesWithItsMarker(t *testing.T) {
+func TestKnownBugFreshCopyWithoutTimesCountsAsAnArrival(t *testing.T) {
 	copied := copyStore(t, createMarkedStore(t))
 	database := getStorePath(copied.directory, databaseName)
 	require.NoError(t, os.Chtimes(database, time.Now(), time.Now()))
 	waitForNextFileTime(t)
 	require.NoError(t, os.Chmod(database, 0o600))
-	markers, err := copied.listMarkers()
+	info, err := os.Stat(database)
 	require.NoError(t, err)
-	require.Equal(t, merge{arrivedAt: localfs.StatDirectory(copied.getMarkerPath(markers[0])).BirthTime}, readMerge(t, copied))
-
-	syscalltest.DisableSystemCall(t, unix.SYS_STATX)
-	require.Zero(t, readMerge(t, copied))
+	require.Greater(t, readMerge(t, copied).arrivedAt, info.ModTime().UnixNano(), "the bug is fixed: remove the known issue")
 }
 
 // rsync --prune-empty-dirs omits the marker, and a later rsync without that option creates only the marker.
