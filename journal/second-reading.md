@@ -121,6 +121,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | Sound for every refusal: the entry shows that each breaks a released promise, even if it is limited to ambiguous versions. A history that starts above its predecessor's needs a format of its own, and was not built |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
 | A false conflict after `rsync` without times | [Its database has the times of an arrival](bugs/copy-without-times-was-a-merge.md) | Sound, after a real attempt, which was reverted because it caused a silent loss. It is a regression, and the cost of a fixed loss |
+| A re-elected leader reports running nodes as down | [It counts heartbeats of its earlier term](bugs/open-reelected-leader-reports-nodes-down.md) | **Fix left.** An attempt removed the reports of 0 nodes up, but 2 of 29 failovers still missed one or two |
 | An edit in the second of its fetch, after `tar` | [Whole seconds lost an update](bugs/open-truncated-time-is-a-conflict.md) | Sound, after a real attempt, which missed a backup from the second of the fetch |
 | Concurrent moves give a name two types | [Conditions on paths covered only links](bugs/names-with-several-types.md) | **Fix left**, after a real attempt: directories need new conditions in the messages |
 | A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. Sound for the directory since an attempt: a marker that was stored at the collision helped in one order of lookups out of three |

@@ -47,3 +47,19 @@ func TestSilentGatewayDelaysOnlyTheChecksOfANewLeader(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/open-reelected-leader-reports-nodes-down.md.
+func TestKnownBugReelectedLeaderCountsHeartbeatsOfItsEarlierTerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newLeaderOfAge(FailoverPeriod)
+		clear(m.mirror.State.Gateways)
+		m.mirror.State.Nodes[1] = &cluster.Node{ID: 1, Up: true}
+		require.True(t, etcdmember.ReadState(m.mirror, m.HasUnreportedProcesses))
+		m.Overview.RecordHeartbeat(state.Process{Role: security.RoleNode, ID: 1}, &api.MapRequest{})
+
+		time.Sleep(MaxMonitorGap + MonitorInterval)
+		m.Liveness.RecordCheck(time.Now())
+		require.Equal(t, time.Now(), m.Liveness.GetLeadershipStart(time.Now()))
+		require.False(t, etcdmember.ReadState(m.mirror, m.HasUnreportedProcesses), "the bug is fixed: remove the known issue")
+	})
+}
