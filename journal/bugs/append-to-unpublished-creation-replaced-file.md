@@ -19,3 +19,5 @@ Found by a tester of the mount. The last release has it too.
 **Test.** `testAppendToCreationKeepsOtherAppend`.
 
 **Cost.** That open waits for a commit, so it needs a quorum, like a creation with `O_APPEND`.
+
+**Script.** `mount_append_to_unpublished_creation_replaces_file`.

@@ -9,3 +9,5 @@ Found by a tester of the mount. The last release changed the empty conflict copy
 **Fix.** A dropped creation without a descriptor returns `errOutdatedNode`, so the kernel looks up the name again. That costs one lookup.
 
 **Test.** `testChmodAfterLateCreation`.
+
+**Script.** `mount_chmod_after_raced_creation_is_dropped`.

@@ -15,3 +15,5 @@ The sender computes the ages for each try, and repeats a handover whose round tr
 
 **Cost.** A handed-over call gets 500 for another access key's save of the preceding 2 minutes, as it did before handovers existed. A peer that is over 100 ms away delays the exit by 2 s.
 If no try is prompt, a change with the same access key within the delay is [still unprotected](open-gaps-of-lost-attempts.md).
+
+**Script.** `s3_delayed_handover_replaces_colleagues_save`.

@@ -14,3 +14,5 @@ That lock leaves out the extended inode, because its byte could replace a concur
 **Load.** Five processes for each file, on two mounts, with one or two descriptors and a mapping, extended, truncated and wrote its end under `flock`: 5,501 rounds without an error, beside 386 SQLite commits. The first version passed that load too.
 
 **Left, by reading.** If one thread extends the file while another truncates it, the other inode can have too large a size until its next request for the attributes.
+
+**Script.** `mount_mapping_misses_extension_by_second_descriptor`.

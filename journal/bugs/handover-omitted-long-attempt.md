@@ -13,3 +13,5 @@ A tester, a model, found it with boto3 on separate processes, in a test of [the 
 **Test.** `TestLongAttemptIsHandedOver`.
 
 **Cost.** One more time for each remembered failure.
+
+**Script.** `s3_stop_drops_start_of_long_upload`.

@@ -13,3 +13,5 @@ A tester, a model, found it with boto3 on separate processes. It was a regressio
 **Tests.** `TestLargeHandoverEvictsNoLocalAttempt` and `TestOnlyAFirstAttemptReplacesAHandedOverStart`.
 
 **Cost.** A second map of at most 262,144 entries. A handover of that order can still evict handed-over attempts, its own included. Their repetitions then have only the rules for a lost attempt.
+
+**Script.** `s3_large_handover_evicts_start_of_call`.

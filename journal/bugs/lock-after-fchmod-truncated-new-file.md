@@ -11,3 +11,5 @@ Found by a tester of the mount. The last release has it too.
 **Test.** `testLockAfterChmodKeepsContent`.
 
 **Cost.** One more commit at the first lock of such a file, instead of a save at its close.
+
+**Script.** `mount_lock_after_fchmod_of_new_file_truncates_it`.

@@ -9,3 +9,5 @@ Found by a tester of the mount, as a regression of [storing attributes before a 
 **Fix.** The creation's commit has the attributes. Only a taken name needs the second commit, and if that finds no file, the node keeps the attributes for its next save.
 
 **Test.** `testLockStoresModeWithName` requires one commit. The tester's reproduction gave 0600 for 30 of 30 files. No test covers the failure of the second commit.
+
+**Script.** `mount_lock_raced_by_deletion_drops_fchmod`.

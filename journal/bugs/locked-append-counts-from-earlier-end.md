@@ -16,3 +16,5 @@ By reading, `SEEK_END` can still be wrong after a cached append, as with `O_DSYN
 
 **Failed attempt.** After a lock had adopted a shorter version, the mount ran `stat` on the file in a child process, so that the kernel would ask for the size.
 The position was then right in 20 of 20 logs. But it was wrong in 20 of 20 that were opened again between the truncation and the lock, because the name then leads to another inode. It also makes a lock depend on a program, and on access to the mount point. It was not merged.
+
+**Script.** `mount_locked_append_after_truncation_has_wrong_offset`.

@@ -28,3 +28,5 @@ Three mounts also created and locked 200 names at random times, while 4 nodes we
 The holder's write then succeeded, another mount saw the new time, and all other tests of `test/mount` passed, in one run. Of two mounts that truncated and then wrote, the first to close won, and the other got its conflict copy.
 No failure was found. But it is a second commit path for each such save, `: >marker` no longer advances `ContentVersion` or `ContentTime`, and it omits the edit's ticket and the record of an unknown outcome.
 It was not tested under faults, and the bug loses nothing, so it was left out of the release.
+
+**Scripts.** `mount_append_after_raced_touch_replaces_file`, `mount_raced_creation_loses_its_mode`, `mount_rename_of_raced_creation_leaves_both_names`, `mount_synced_raced_creation_outlasts_deletion`.

@@ -11,3 +11,5 @@ Found by an independent test, by a model.
 At first that mark was never cleared, and a tester found that an idle descriptor got `ESTALE` for a later conflict without a mapped write. Each successful save now clears it. Test: `testSavedMappingGetsNoLaterConflict`.
 
 **Cost.** The kernel reports no mapping. So after such a conflict, a process that only has the file open for reading and writing on that mount gets `ESTALE` too, at its `fsync`, exclusive unlock and `close`.
+
+**Scripts.** `mount_mapped_write_in_conflict_copy_is_confirmed`, `mount_idle_descriptor_gets_mapped_writers_conflict`.

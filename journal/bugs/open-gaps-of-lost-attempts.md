@@ -11,3 +11,5 @@ A tester, a model, found it with boto3 on separate processes, in a test of [the 
 
 Two more follow from reading the code, and have no test. If every try of a handover is delayed, a deletion or a save with the same access key within that delay is unprotected.
 And a crash without the file `running` is forgotten if the successor stops in order before any repetition has asked it.
+
+**Scripts.** `s3_crash_in_first_second_replaces_save`, `s3_repetition_after_crash_undoes_pruned_deletion`.

@@ -12,3 +12,5 @@ A tester, a model, found it with boto3 on separate processes, in a test of [the 
 The manual now retires a gateway by stopping it first.
 
 **Test.** `TestKnownBugRemovalOfARunningGatewayCountsAsACrash`.
+
+**Script.** `s3_gateway_removal_fails_sdk_calls`.

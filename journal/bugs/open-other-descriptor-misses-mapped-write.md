@@ -15,3 +15,5 @@ Found by an independent test, by a model. Test: `testKnownBugOtherDescriptorMiss
 | Either | A mapping | 0 | 0 |
 
 The remaining reads come from the kernel's cache, and never reach the mount. The attempt also sends an invalidation for each read of a connection pool that maps nothing, and invalidations have [made the kernel keep a wrong size](mount-lock-leaves-earlier-size.md) before. That risk was not measured, but it would repair only one case in four, so it was not merged.
+
+**Script.** `mount_locked_descriptors_do_not_share_writes`.

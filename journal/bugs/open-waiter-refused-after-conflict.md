@@ -8,3 +8,5 @@ Those conflicts are probably the known false one of a file that is empty at its 
 **Cause.** A conflict turns the node of all descriptors on that mount into the copy. The mount cannot know that a waiter will never read through its descriptor.
 
 **A failed attempt.** It granted an `flock` on a read-only descriptor, marked that with `isUnrefreshed` so that its reads fail, and invalidated the kernel's pages. The tester's script then passed. But the kernel sends no read beyond its size: with an empty conflict copy, the holder read 0 bytes without an error from a file that had 3. A refusal is better than that wrong answer.
+
+**Script.** `mount_waiting_flock_command_fails_after_holders_conflict`.

@@ -13,3 +13,5 @@ A tester, a model, found it with boto3 on separate processes, in a test of [the 
 **Tests.** `TestRestartWithoutHandoverIsACrash` and `TestHandoverIncludesARecentCrash`.
 
 **Cost.** A handover that has not arrived now counts as a crash after a prompt restart too. Both triggers together [remain open](open-gaps-of-lost-attempts.md).
+
+**Script.** `s3_crash_without_marker_replaces_save`.

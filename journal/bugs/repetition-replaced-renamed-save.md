@@ -13,3 +13,5 @@ A tester, a model, found it with boto3 on separate processes, in a test of [the 
 **Test.** `TestRepetitionAfterOrderlyRestarts`.
 
 **Cost.** Such a repetition takes two more reads for each rename. After 16 renames in 2 minutes, or if the save is pruned, it gets 500 for its own file too.
+
+**Script.** `s3_repetition_replaces_save_in_renamed_directory`.

@@ -13,3 +13,5 @@ A tester, a model, found it with boto3 on separate processes, in a test of [the 
 **Test.** `TestRunningMarkerDatesACrash`.
 
 **Cost.** A clock that jumps forward, or a power cut that loses the latest times, makes the crash seem older. The peers' evidence does not depend on that.
+
+**Script.** `s3_start_after_old_crash_refuses_repetitions`.

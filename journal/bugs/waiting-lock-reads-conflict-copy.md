@@ -7,3 +7,5 @@ Found by an independent test, by a model.
 **Cause.** Only `publishName`, before the wait, refused a lock on a conflict copy. After the wait, the refresh read the copy's name, and found the node current.
 
 **Fix.** `acquireRange` checks again after the refresh, so the lock gets `ESTALE`, as a later one always did. Test: `testWaiterReadsNoConflictCopy`.
+
+**Script.** `mount_waiting_lock_reads_conflict_copy`.
