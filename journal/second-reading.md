@@ -128,6 +128,9 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | The status names no file during its first search | [A search reads all files](bugs/status-search-timed-out.md) | Sound for the names. **Fix left** for the silence: a finding could say that the search runs |
 | `restore --dry-run` ignores lost content | [A download took 4 to 6 times as long](bugs/commands-on-lost-files.md) | That attempt was real. **Fix left:** a check of the stripes that neither downloads nor rebuilds them |
 
+Four rows came after this reading, and have had neither a verdict nor an attempt: [a repeated creation](bugs/open-repeated-creation-undoes-deletion.md), [an attempt at a paused gateway](bugs/open-abandoned-attempt-is-a-false-conflict.md),
+and [two](bugs/unlink-of-raced-creation-deleted-nothing.md) [deletions](bugs/open-raced-creation-restores-deleted-name.md) of a raced creation on a mount.
+
 These are the rows of the [fault model](../docs/guarantees.md#fault-model):
 
 | Case | Argument | Verdict |

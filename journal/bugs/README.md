@@ -287,6 +287,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Partly open: [A new file at a lost file's former path releases its last readable version](open-former-path-releases-readable-version.md)
 - [The warning about a lost file told the operator to delete an intact one](prune-warning-names-intact-file.md)
 - [A former file started the lost-file timeout of an intact, renamed file](former-file-started-lost-file-timeout.md)
+- Open: [A repeated creation undoes the deletion of its allocation](open-repeated-creation-undoes-deletion.md)
 - Open: [An attempt that times out at a paused gateway gets a false conflict](open-abandoned-attempt-is-a-false-conflict.md)
 - Open: [The close of a raced creation restores a deleted name](open-raced-creation-restores-deleted-name.md)
 - Open: [With three members down, a deletion keeps too much, or frees it slowly](open-deletion-beside-absent-members.md)
