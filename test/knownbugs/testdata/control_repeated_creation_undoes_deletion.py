@@ -33,7 +33,9 @@ with start_cluster(nodes=11, gateways=2) as cluster, ThreadPoolExecutor(48) as p
         if paused:
             time.sleep(pause_seconds)
             cluster.send_signal(signal.SIGCONT, *paused)
-        results = [(name, creation.result()[0], deletion.result()) for name, creation, deletion in zip(names, creations, deletions)]
+        results = [
+            (name, creation.result()[0], deletion.result()) for name, creation, deletion in zip(names, creations, deletions, strict=True)
+        ]
         time.sleep(1.5)
         recreated += [result for result in results if result[2] == 204 and creator.send("GET", result[0])[0] == 200]
         print(f"pause_seconds={pause_seconds}", sorted({str(result[1:]) for result in results}), len(recreated), flush=True)
