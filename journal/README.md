@@ -172,6 +172,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [independent-test-deleted-paths](independent-test-deleted-paths.md) | An attempt to break pruning after a deletion at a lost file's former path | Record |
 | [independent-test-appends-to-creations](independent-test-appends-to-creations.md) | An attempt to break appends, deletions and modes of raced creations | Record |
 | [independent-test-last-recorded-check](independent-test-last-recorded-check.md) | The last recorded check before release 0.2.0 | Record |
+| [independent-test-last-fixes](independent-test-last-fixes.md) | An attempt to break the last fixes of handovers and pruning | Record |
 
 ## Measurements
 

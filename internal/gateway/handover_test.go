@@ -178,3 +178,13 @@ func TestOnlyAFirstAttemptReplacesAHandedOverStart(t *testing.T) {
 		require.Equal(t, attempt == 1, calls.findStart(local.getCallID()).time.Equal(startTime), "attempt %d", attempt)
 	}
 }
+
+func TestHandoverKeepsTheStartOfAnExpiredLocalAttempt(t *testing.T) {
+	var calls openCalls
+	id, startTime := cluster.UniqueID{Sequence: 1}, time.Now().Add(-time.Hour)
+	calls.failed.setValue(id, failedCall{start: callStart{startTime, true}, failureTime: startTime}, minEndedCallCount)
+	calls.addFailedAttempts([]engine.FailedAttempt{{ID: id}})
+	attempts := calls.listFailedAttempts()
+	require.Len(t, attempts, 1)
+	require.GreaterOrEqual(t, attempts[0].Age, time.Hour)
+}

@@ -393,6 +393,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A gateway's start long after its crash refused repetitions again](start-after-old-crash-refused-repetitions.md)
 - [A handover omitted an attempt that had lasted over 2 minutes](handover-omitted-long-attempt.md)
 - [A large handover evicted the receiver's own attempts](large-handover-evicted-attempts.md)
+- [A handover omitted the start of an old local attempt](handover-omitted-old-start.md)
 - [A delayed handover let a repetition replace another access key's save](delayed-handover-replaced-save.md)
 - [A proxy's late copy of a write by the SDK for C++ was applied again](late-copy-of-cpp-attempt.md)
 - [A paused gateway applied an earlier frame of ffmpeg last](frame-at-paused-gateway.md)
