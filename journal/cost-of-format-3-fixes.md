@@ -43,3 +43,10 @@ With 026d8dc9, shortly before the release. The host withheld 33 to 50% of the CP
 |---|---|---|---|
 | Studio mix, op/s | 10,242; 13,248; 7,627 | 10,826; 6,847; 8,338 | 0.81 |
 | PUT 4 KiB, op/s | 5,742; 6,670; 4,403 | 4,902; 3,601; 4,511 | 0.79 |
+
+With dfdae0fc, while the host withheld none. No run had an error or a wrong answer:
+
+| Workload | ddfcc8e | dfdae0fc | Ratio of medians |
+|---|---|---|---|
+| Studio mix, op/s | 24,385; 30,409; 30,136 | 27,753; 27,994; 30,746 | 0.93 |
+| PUT 4 KiB, op/s | 13,682; 15,096; 15,207 | 13,472; 13,725; 13,600 | 0.90 |
