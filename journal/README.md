@@ -123,56 +123,10 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [test-review](test-review.md) | A review of the tests that changed since 0.1.0 | Current |
 | [second-reading](second-reading.md) | A review of later changes to tests, and of the arguments for the open bugs | Record |
 | [promise-review](promise-review.md) | A comparison of the manual's promises with those of the format 3 release | Record |
-| [independent-test-losses](independent-test-losses.md) | An attempt to lose acknowledged data | Current |
-| [independent-test-health](independent-test-health.md) | An attempt to make the status wrong | Current |
+| [tests](tests/README.md) | One report for each attempt to break a change, by someone who did not write it | Record |
 | [review](review.md) | A review of the code around the protocol | Record |
 | [design-review](design-review.md) | A review of the design before 0.1.0 | Record |
 | [newcomer](newcomer.md) | Following the docs as a first-time user | Record |
-| [independent-test-control-changes](independent-test-control-changes.md) | An attempt to lose changes of keys | Current |
-| [independent-test-conflicts](independent-test-conflicts.md) | An attempt to break the conflict rule and the upgrade to format 3 | Current |
-| [independent-test-s3-calls](independent-test-s3-calls.md) | An attempt to apply an S3 call twice or late | Current |
-| [independent-test-working-copies](independent-test-working-copies.md) | An attempt to make working copies lose files | Current |
-| [independent-test-status-evidence](independent-test-status-evidence.md) | An attempt to break the status's evidence, the lineage and the scrub | Current |
-| [independent-test-mount](independent-test-mount.md) | An attempt to make the mount lose or mix a save | Current |
-| [independent-test-pruning](independent-test-pruning.md) | An attempt to break pruning and bounded blobs | Current |
-| [independent-test-old-disks](independent-test-old-disks.md) | An attempt to make old disks lose acknowledged writes | Current |
-| [independent-test-placement](independent-test-placement.md) | An attempt to make a recovery of the controllers lose data | Current |
-| [independent-test-snapshots](independent-test-snapshots.md) | An attempt to break snapshots and watches | Current |
-| [independent-test-write-path](independent-test-write-path.md) | A third recorded check, and an attempt to break the fixes for slow links and appends | Record |
-| [independent-test-locked-ranges](independent-test-locked-ranges.md) | An attempt to break the merging of locked ranges, which was then reverted | Record |
-| [independent-test-checksums](independent-test-checksums.md) | An attempt to break MD5 by default, repetitions and the second detection of merges | Record |
-| [independent-test-mount-sizes](independent-test-mount-sizes.md) | An attempt to break the fixes of the mount's locks and mappings | Record |
-| [independent-test-node-fixes](independent-test-node-fixes.md) | An attempt to break the later fixes of nodes and controllers | Record |
-| [independent-test-merged-copies](independent-test-merged-copies.md) | An attempt to break the detection of merged working copies, and earlier clients during an upgrade | Record |
-| [independent-test-repetitions](independent-test-repetitions.md) | A second recorded check, and an attempt to break repetitions and slow links | Record |
-| [independent-test-mount-locks](independent-test-mount-locks.md) | An attempt to break the mount's locks and mappings | Record |
-| [independent-test-upgrades](independent-test-upgrades.md) | An attempt to break upgrades, with their backups and working copies | Record |
-| [independent-test-client-regressions](independent-test-client-regressions.md) | A search for regressions in the mount and the gateways' repetitions | Record |
-| [independent-test-format-4](independent-test-format-4.md) | An attempt to break format 4, the pruning of moved files and the release of spread content | Record |
-| [independent-test-large-clusters](independent-test-large-clusters.md) | An attempt to break recoveries, revocations and upgrades beside nodes that are down | Record |
-| [independent-test-mount-saves](independent-test-mount-saves.md) | A second attempt to break the mount's saves, renames and locks | Record |
-| [independent-test-recorded-check](independent-test-recorded-check.md) | A recorded check of the fixes to the format 3 release | Record |
-| [independent-test-cluster-fixes](independent-test-cluster-fixes.md) | An attempt to break the fixes of the write rule, pruning and deadlines, and the upgrade | Record |
-| [independent-test-mount-fixes](independent-test-mount-fixes.md) | An attempt to break the fixes of the mount's names, locks, bases and appends | Record |
-| [independent-test-call-start](independent-test-call-start.md) | An attempt to break the fixes of S3 calls and working copies | Record |
-| [independent-test-format-3-operator](independent-test-format-3-operator.md) | An attempt to break that release's upgrades, drains and two devices | Record |
-| [independent-test-format-3-clients](independent-test-format-3-clients.md) | An attempt to break that release's S3 gateway, CLI and Go client | Record |
-| [independent-test-format-3-core](independent-test-format-3-core.md) | A recorded check of the format 3 release, and an attempt to break its core | Record |
-| [independent-test-mappings](independent-test-mappings.md) | An attempt to break mappings under locks, and the markers of working copies | Record |
-| [independent-test-lost-files](independent-test-lost-files.md) | An attempt to break upgrades, the operator's procedures and the handling of lost files | Record |
-| [independent-test-full-members](independent-test-full-members.md) | A recorded check, and an attempt to break pruning, full members and the conflict rule | Record |
-| [independent-test-gateway-crashes](independent-test-gateway-crashes.md) | An attempt to break repetitions after a gateway's crash or stop | Record |
-| [independent-test-renamed-lost-files](independent-test-renamed-lost-files.md) | An attempt to break the pruning of renamed, lost files, and the search for those | Record |
-| [independent-test-copies-on-filesystems](independent-test-copies-on-filesystems.md) | An attempt to break the detection of merged working copies on five filesystems | Record |
-| [independent-test-raced-creations](independent-test-raced-creations.md) | An attempt to break the mount's creations, renames and mappings | Record |
-| [independent-test-creation-repairs](independent-test-creation-repairs.md) | An attempt to break the repairs of raced creations on a mount | Record |
-| [independent-test-second-renames](independent-test-second-renames.md) | An attempt to break pruning after a second rename, and the counts of lost files | Record |
-| [independent-test-gateway-handover](independent-test-gateway-handover.md) | An attempt to break the repairs of a gateway's handover | Record |
-| [independent-test-late-markers](independent-test-late-markers.md) | An attempt to break timed-out saves, late markers of working copies, and the status after a failover | Record |
-| [independent-test-deleted-paths](independent-test-deleted-paths.md) | An attempt to break pruning after a deletion at a lost file's former path | Record |
-| [independent-test-appends-to-creations](independent-test-appends-to-creations.md) | An attempt to break appends, deletions and modes of raced creations | Record |
-| [independent-test-last-recorded-check](independent-test-last-recorded-check.md) | The last recorded check before release 0.2.0 | Record |
-| [independent-test-last-fixes](independent-test-last-fixes.md) | An attempt to break the last fixes of handovers and pruning | Record |
 
 ## Measurements
 

@@ -14,7 +14,7 @@ and made a revoked admin key valid again if its successor was lost. Four smaller
 | Store each key on a few nodes | A recovery would have to hear those nodes in particular |
 | 1,024 shards with digests, on every node (chosen) | One path for all cases. At that size a change moves about 30 KB for each node, and a start submits only the shards that differ |
 
-The sizes are calculated; [an independent test](independent-test-control-changes.md) measured them. A node must not learn the secrets or add a key, so a shard is sealed with a key that derives from the authority's. That needs no new secret, and so no step in the upgrade.
+The sizes are calculated; [an independent test](tests/control-changes.md) measured them. A node must not learn the secrets or add a key, so a shard is sealed with a key that derives from the authority's. That needs no new secret, and so no step in the upgrade.
 
 A record carries the serial of its last change, and the higher one wins. The unsealed revocations and reduction counts stay, because nodes of format 2 have only those, and because peers must read them.
 Withdrawing grants by such a count must keep the record's serial, or the withdrawal would prevail over the true record. A test merges the versions and counts in 500 random orders.

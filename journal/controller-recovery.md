@@ -4,7 +4,7 @@ Status: current
 
 It supersedes "A survivor that was behind", and the limit on backups, in [control-plane.md](control-plane.md).
 
-[independent-test-losses.md](independent-test-losses.md) narrows who counts as heard and as a verifier.
+[tests/losses.md](tests/losses.md) narrows who counts as heard and as a verifier.
 [recovery-without-force.md](recovery-without-force.md) replaces the forced recovery.
 
 ## Problem

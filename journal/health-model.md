@@ -17,7 +17,7 @@ A test fails if a kind has no row in docs/operations.md.
 
 ### Inputs to `healthy`
 
-[independent-test-health.md](independent-test-health.md) has the inputs that this table missed, and which were added later.
+[tests/health.md](tests/health.md) has the inputs that this table missed, and which were added later.
 
 | Input | Source | Delay | Finding |
 |---|---|---|---|

@@ -47,5 +47,5 @@ Only an earlier state of the same disk is exempt now, or a group with five membe
 ## Limits
 
 - Removed nodes that start beside older images of the controllers, while all who know of the removal are down, verify that state. No running process has any evidence against it.
-- A verification that leaves 6 nodes unreported misses a new group if only 8 nodes ever saw it, and the other two have old disks ([the independent test](independent-test-placement.md)).
+- A verification that leaves 6 nodes unreported misses a new group if only 8 nodes ever saw it, and the other two have old disks ([the independent test](tests/placement.md)).
 - A false declaration can still cost a group: of two lineages with one ID, one is served, and the other only kept.

@@ -1,6 +1,6 @@
 # The working copy contains its record
 
-[An independent test](independent-test-working-copies.md) later changed the rules for restored subdirectories, the trash and open files.
+[An independent test](tests/working-copies.md) later changed the rules for restored subdirectories, the trash and open files.
 
 ## The problem
 

@@ -8,7 +8,7 @@ Status: open. Found by an independent test, by a model: `cli_copy_without_times_
 
 **Failed attempt.** In 17952a3b, if the update time that the database stores preceded the creation of `.ostraka`, the arrival was the birth time of its marker, as in [any younger copy](open-merge-into-younger-copy.md).
 The tester's script passed 3 of 3 runs on ext4, and 3 of 3 on a mount. A mount has no birth times, so `rsync -ru --delete` into a younger copy there became undetected.
-But a marker can arrive apart from its database. [Another independent test](../independent-test-late-markers.md) found two regressions, each in 5 of 5 rounds, so the commit was reverted:
+But a marker can arrive apart from its database. [Another independent test](../tests/late-markers.md) found two regressions, each in 5 of 5 rounds, so the commit was reverted:
 
 | Script | Trigger | Effect |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A creation waited for members that were cut off
 
-Found by [an independent test](../independent-test-recorded-check.md), by a model. It is a regression of [the rule for recorders](recorders-and-verifiers.md).
+Found by [an independent test](../tests/recorded-check.md), by a model. It is a regression of [the rule for recorders](recorders-and-verifiers.md).
 
 **How it showed.** With 5 nodes cut off, `CreateAllocation` took 8 to 9 s to end, instead of at most 5 s.
 

@@ -1,6 +1,6 @@
 # A former file started the lost-file timeout of an intact, renamed file
 
-Status: fixed. A regression of [the fix for a second rename](open-former-path-releases-readable-version.md), 70f3ce62. Found by [an independent test](../independent-test-second-renames.md), by a model: `prune_released_content_counts_as_lost_file` and `prune_lost_file_timeout_releases_intact_files_version`.
+Status: fixed. A regression of [the fix for a second rename](open-former-path-releases-readable-version.md), 70f3ce62. Found by [an independent test](../tests/second-renames.md), by a model: `prune_released_content_counts_as_lost_file` and `prune_lost_file_timeout_releases_intact_files_version`.
 
 With three members down, an intact file on 7 members was renamed. `--lost-file-timeout` released its earlier version if a lost file had been renamed from the same path before.
 In a spread allocation, already released content of an earlier rename had the same effect, and caused a false warning without that option.

@@ -1,6 +1,6 @@
 # A handover omitted the start of an old local attempt
 
-New with [the separate map for handed-over attempts](large-handover-evicted-attempts.md). Found by [an independent test](../independent-test-last-fixes.md), by a model: `s3_handover_omits_old_local_attempt`.
+New with [the separate map for handed-over attempts](large-handover-evicted-attempts.md). Found by [an independent test](../tests/last-fixes.md), by a model: `s3_handover_omits_old_local_attempt`.
 
 **How it showed.** A call had failed at two gateways, which then stopped in order, the first one over 2 minutes after its attempt. The third attempt replaced a save from between the first two.
 

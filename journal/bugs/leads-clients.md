@@ -18,4 +18,4 @@ Independent tests and [work that was not merged](../unmerged-work.md), all by mo
 **A writer that the kernel does not show**, outside a working copy. [An attempt with a trash](open-invisible-writer.md) was withdrawn. On macOS that is every writer.
 The unmerged change refused each replacement there, which fails every repeated `get`, and was not taken. A search of the open files as `lsof` makes it could work, but no test here can run on macOS.
 
-**Render jobs that look like backups.** The [three remaining jobs](../independent-test-working-copies.md#jobs-and-backups) leave the same files as a backup that was copied without its times, so any rule that stores them reverts a colleague's save. They get a conflict, and lose nothing.
+**Render jobs that look like backups.** The [three remaining jobs](../tests/working-copies.md#jobs-and-backups) leave the same files as a backup that was copied without its times, so any rule that stores them reverts a colleague's save. They get a conflict, and lose nothing.

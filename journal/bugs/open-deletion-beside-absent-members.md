@@ -1,6 +1,6 @@
 # With three members down, a deletion keeps too much, or frees it slowly
 
-Status: open. Both cases are new with da26b774, which protects a lost file's readable version from a deletion at its former path. Found by [an independent test](../independent-test-deleted-paths.md), by a model.
+Status: open. Both cases are new with da26b774, which protects a lost file's readable version from a deletion at its former path. Found by [an independent test](../tests/deleted-paths.md), by a model.
 
 | Script | How it shows | Cause, by reading | Untried fix |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A node of the format 3 release changed its index before it exited for the cluster version
 
-Status: fixed if another node runs, and otherwise open. Found by [an independent test](../independent-test-format-4.md), by a model.
+Status: fixed if another node runs, and otherwise open. Found by [an independent test](../tests/format-4.md), by a model.
 
 **How it showed.** The controllers returned with empty or old disks, and a node was started with the earlier binary. It opened its store, which rewrote files of the index, and then exited. The store stayed usable.
 

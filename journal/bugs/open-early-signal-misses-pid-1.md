@@ -1,6 +1,6 @@
 # As PID 1, `put -` misses a signal that precedes its handlers
 
-Status: open. A lead of [an independent test](../independent-test-checksums.md), by a model.
+Status: open. A lead of [an independent test](../tests/checksums.md), by a model.
 
 **How it shows.** A pipeline into `unshare -pf ostraka put -` gets SIGTERM just after its start. The producer ends, and `put` stores what it has read.
 With signals after 2 to 40 ms on a loaded machine, 218 of 1,564 runs did that. A build from before the rewrite of its signal handling did so in 229 of 1,562, so it is no regression.

@@ -25,7 +25,7 @@ The simulator's check for needless kept files also accepts a lost former file.
 
 **Cost.** Each check of a kept path scans up to 64 KiB and 17 more of its superseded files. The later versions of the path still stay with the protected one, until the lost file is restored or deleted. The status names that wait.
 
-**A second rename.** [Another independent test](../independent-test-renamed-lost-files.md), by a model, renamed the later file too: `prune_second_rename_releases_lost_files_version`. The absent path was judged by that intact file alone.
+**A second rename.** [Another independent test](../tests/renamed-lost-files.md), by a model, renamed the later file too: `prune_second_rename_releases_lost_files_version`. The absent path was judged by that intact file alone.
 The collector now also searches the former files of a path whose last file was renamed. If that last file lacks holders itself, they count only when fewer than 6 members confirm them.
 With a limit of 8, deleting the last of several files that were saved through one temporary name freed nothing while three members were down (the mutant `readable-former-files-delay-deletion`). No format or replicated rule changes.
 The tests are `TestSecondRenameFromTheFormerPathOfALostFileReleasesNoEarlierVersion`, `TestDeletionOfTheLastRenamedFileFreesSpaceWithoutThreeMembers` and `TestRotatedFilesOfAnAbsentPathAreReleased`.

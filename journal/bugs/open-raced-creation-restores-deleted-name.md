@@ -1,6 +1,6 @@
 # The close of a raced creation restores a deleted name
 
-Status: open. Found by [an independent test](../independent-test-appends-to-creations.md), by a model: `mount_raced_creation_returns_after_append_and_unlink`, which is its expected-failure test.
+Status: open. Found by [an independent test](../tests/appends-to-creations.md), by a model: `mount_raced_creation_returns_after_append_and_unlink`, which is its expected-failure test.
 
 A mount holds a new, empty file open, and another stores that name. The first mount appends to the stored file, and deletes or renames it. The creator's close then stores an empty file under the name. No content is lost.
 

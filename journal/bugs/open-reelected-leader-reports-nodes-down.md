@@ -1,6 +1,6 @@
 # A re-elected leader reports running nodes as down
 
-Status: open. Found by [an independent test](../independent-test-late-markers.md), by a model: `status_reelected_leader_reports_all_nodes_down`.
+Status: open. Found by [an independent test](../tests/late-markers.md), by a model: `status_reelected_leader_reports_all_nodes_down`.
 
 **How it showed.** The leader paused, and the controller that had led seconds before was elected again. The first status was `unavailable` with 0 of 10 nodes up, in 5 of 18 consecutive failovers, and in 1 of 6 on 789ef861. With 15 s between the failovers, it was 0 of 6.
 

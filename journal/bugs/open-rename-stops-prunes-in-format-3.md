@@ -1,6 +1,6 @@
 # Before cluster version 4, a rename stops the prunes of a spread allocation
 
-Status: open. Noted by [an independent test](../independent-test-node-fixes.md), by a model. Its test is `TestKnownBugRenameStopsPrunesOfASpreadAllocationInFormat3`.
+Status: open. Noted by [an independent test](../tests/node-fixes.md), by a model. Its test is `TestKnownBugRenameStopsPrunesOfASpreadAllocationInFormat3`.
 
 **Cause.** A prune of format 3 takes a rename for a deletion, and [could release the last readable version](rename-released-readable-version.md). Each prune of a spread allocation must keep replaced files, so it waits while a rename is above the horizon.
 

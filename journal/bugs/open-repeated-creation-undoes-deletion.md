@@ -1,6 +1,6 @@
 # A repeated creation undoes the deletion of its allocation
 
-Status: open. New since the format 3 release. Found by [a recorded check](../independent-test-last-recorded-check.md), by a model: `control_repeated_creation_undoes_deletion`, which is its expected-failure test.
+Status: open. New since the format 3 release. Found by [a recorded check](../tests/last-recorded-check.md), by a model: `control_repeated_creation_undoes_deletion`, which is its expected-failure test.
 
 With 4 of 11 nodes down, a creation waits, but its allocation is already usable. Another client deletes it, and it then exists again, empty: 18 of 72 allocations, and none without the fault. No loss was seen.
 

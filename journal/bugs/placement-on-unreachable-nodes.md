@@ -1,6 +1,6 @@
 # New allocations and replacements got unreachable nodes
 
-Found by an independent test of the status, by a model ([its report](../independent-test-health.md)).
+Found by an independent test of the status, by a model ([its report](../tests/health.md)).
 
 **Symptom.** A node with a wrong `--advertise` address got slots although other nodes were free, so those groups had nine working members.
 

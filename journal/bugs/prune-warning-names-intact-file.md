@@ -1,6 +1,6 @@
 # The warning about a lost file told the operator to delete an intact one
 
-Status: fixed. Found by [an independent test](../independent-test-renamed-lost-files.md), by a model: `prune_warning_names_intact_file`.
+Status: fixed. Found by [an independent test](../tests/renamed-lost-files.md), by a model: `prune_warning_names_intact_file`.
 
 After a lost file was renamed and another was stored at its former path, the log said "restore or delete it" about that path. Deleting it released the lost file's last readable version.
 

@@ -1,6 +1,6 @@
 # A repeated `put -r` created a deleted directory again
 
-Found by [an independent test](../independent-test-merged-copies.md), by a model, by reading.
+Found by [an independent test](../tests/merged-copies.md), by a model, by reading.
 
 **Cause.** `runWithIntents` gave a directory no intent, so the repetition could not tell a marker that was never stored from one that was deleted. Its files [were protected](repeated-put-restored-deleted-file.md), so only the empty directory returned.
 

@@ -8,7 +8,7 @@ Status: fixed from the end of the first search on. Found by [a review of the pro
 The member reads the named files again before each answer, so it names none that has been restored or deleted since. The counts stay those of the search. The controller awaits the answer for 2 s.
 A cursor was not built: it would advance only while someone asks, and a file that is renamed across it could make a used location seem unused.
 
-**A regression of the first fix.** It waited only 0.3 s once it had a result, and counted only the unchanged named files if one had changed. [An independent test](../independent-test-renamed-lost-files.md), by a model, saw 0 of 1,002 lost files after a rename: `status_counts_no_lost_file_after_rename`. The first test asserted that wrong count.
+**A regression of the first fix.** It waited only 0.3 s once it had a result, and counted only the unchanged named files if one had changed. [An independent test](../tests/renamed-lost-files.md), by a model, saw 0 of 1,002 lost files after a rename: `status_counts_no_lost_file_after_rename`. The first test asserted that wrong count.
 The wait is now the longest that a controller allowed before the first fix, so a search that was in time then is not replaced by the previous one.
 
 **Tests.** `TestSearchWithinTheTimeoutReplacesThePreviousResult`, `TestRoundAwaitsTheAnswerAfterASearchTimeout`, `TestSlowSearchAnswersTheNextRequests` and `TestCanceledSearchHasNoResult`, on a simulated clock.
@@ -17,7 +17,7 @@ The wait is now the longest that a controller allowed before the first fix, so a
 
 **What remains.** A status during the first search names nothing, and does not say that it searches: `TestKnownBugStatusNamesNoFileOfALostDataAllocationDuringTheFirstSearch`. A change of the set of lost blobs, or of the member that is asked, starts that again.
 
-[Another independent test](../independent-test-second-renames.md), by a model, saw these limits on 7f5cd9f8, mostly on an overloaded machine:
+[Another independent test](../tests/second-renames.md), by a model, saw these limits on 7f5cd9f8, mostly on an overloaded machine:
 
 - Beside a poller, or after a search's timeout, the count lagged by up to 4 deletions. It once rose from 1,002 to 1,005, when another member answered with its older result. 789ef861 was exact beside a poller with 400,000 files, under less load.
 - If the searching member pauses during a status, that status counts 0, as on 789ef861.

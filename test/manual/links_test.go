@@ -46,7 +46,7 @@ func listAnchors(t *testing.T, page string) (anchors []string) {
 
 // The journal's entries are not rewritten, so their links may be outdated.
 func TestEachLinkHasATarget(t *testing.T) {
-	for _, page := range listPages(t, "*.md", "docs/*.md", "journal/README.md", "journal/bugs/README.md") {
+	for _, page := range listPages(t, "*.md", "docs/*.md", "journal/README.md", "journal/*/README.md") {
 		for _, match := range linkPattern.FindAllStringSubmatch(readProse(t, page), -1) {
 			target, anchor := page, match[2]
 			if match[1] != "" {
@@ -62,7 +62,7 @@ func TestEachLinkHasATarget(t *testing.T) {
 }
 
 func TestJournalIndexesEachEntry(t *testing.T) {
-	for _, entry := range listPages(t, "journal/*.md", "journal/bugs/*.md") {
+	for _, entry := range listPages(t, "journal/*.md", "journal/*/*.md") {
 		index := path.Join(path.Dir(entry), "README.md")
 		if entry != index && !strings.Contains(readProse(t, index), "]("+path.Base(entry)+")") {
 			t.Errorf("%s has no link to %s", index, entry)

@@ -1,6 +1,6 @@
 # Independent test of the write path's later fixes
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 ## Recorded check
 

@@ -2,7 +2,7 @@
 
 Status: current
 
-A model that had not written [the mechanism](control-changes-on-nodes.md) read it, and tested it against real controllers with etcd and the nodes' real clients, in one process.
+A model that had not written [the mechanism](../control-changes-on-nodes.md) read it, and tested it against real controllers with etcd and the nodes' real clients, in one process.
 
 | Attempt | Result | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Recorded check, clients and connectors (a80a3508)
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 A model ran this test, on a shared machine whose load average was 40 to 290. Timing results of the record are therefore only leads.
 
@@ -45,12 +45,12 @@ Each repeated at least twice, and passes with `CONTROL=1`.
 
 ## Leads
 
-1. By reading: `checkCallerIsStillValid` omits a gateway's reads, and a gateway's body has no timeout. So a removed gateway's request with a withheld body would get the secrets of later keys. It needs a modified gateway, and was not tried. [Fixed since](bugs/controller-api-leads.md).
+1. By reading: `checkCallerIsStillValid` omits a gateway's reads, and a gateway's body has no timeout. So a removed gateway's request with a withheld body would get the secrets of later keys. It needs a modified gateway, and was not tried. [Fixed since](../bugs/controller-api-leads.md).
 2. `put -r` by an allocation's only writer at 4 Mbit/s failed or timed out in 8 of 8 runs beside 15 other transfers (ddfcc8e: 1 of 8), but in none of 7 with fewer. Load is not ruled out.
-   **Outcome:** most had the error of [the forwarded writes that expired](bugs/forwarded-writes-expire-on-slow-link.md). After that fix, the same script passed 6 of 6 such transfers at 4 Mbit/s. [At 2 Mbit/s some fail](bugs/open-requests-fail-on-very-slow-link.md), as with ddfcc8e.
+   **Outcome:** most had the error of [the forwarded writes that expired](../bugs/forwarded-writes-expire-on-slow-link.md). After that fix, the same script passed 6 of 6 such transfers at 4 Mbit/s. [At 2 Mbit/s some fail](../bugs/open-requests-fail-on-very-slow-link.md), as with ddfcc8e.
 3. A rename on a mount into a directory that another mount renames at the same time succeeds, and restores the old directory. Seen once; nothing was lost. **Outcome,** by reading: it is the rule for each new name (`commitInDirectories`), which lets a save by rename outlast the removal of its directory. The manual now says so.
 4. By reading: `FetchClientWrites` takes a gateway that is silent for 1 s for one that knows nothing, as after a cut between two gateways.
-   Outcome: it now counts as [lost](bugs/repetition-of-lost-attempt.md), so a repetition spares the saves of other access keys. A first attempt of the SDK for C++ then lacks evidence, and is refused. Frames of ffmpeg can still be misordered, as they can with a pause; that was not run.
+   Outcome: it now counts as [lost](../bugs/repetition-of-lost-attempt.md), so a repetition spares the saves of other access keys. A first attempt of the SDK for C++ then lacks evidence, and is refused. Frames of ffmpeg can still be misordered, as they can with a pause; that was not run.
 5. By reading: `Edit.Commit` waits for its turn with the edit's shared deadline, unlike `Append`, and a paused appender's ticket can delay it by 64 s.
    **Outcome:** no refusal. Contact with a quorum extends that deadline, and an edit behind a dead ticket with a turn of 16 s succeeded after it. A turn of 64 s needs five evictions of one append. The doubling stays, or a slow appender would never finish.
 6. By reading: `put -r --dry-run` does not show the conflict of a repeated creation.

@@ -1,6 +1,6 @@
 # Independent test of the cluster's fixes after the format 3 release
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 All runs used unchanged programs as separate processes, on a heavily loaded machine.
 

@@ -2,7 +2,7 @@
 
 Status: done
 
-The subjects are [status-evidence.md](status-evidence.md), [release-lineage.md](release-lineage.md) and [scrub-by-blob.md](scrub-by-blob.md). The experiments ran on real processes, over about 30 minutes, on a loaded machine.
+The subjects are [status-evidence.md](../status-evidence.md), [release-lineage.md](../release-lineage.md) and [scrub-by-blob.md](../scrub-by-blob.md). The experiments ran on real processes, over about 30 minutes, on a loaded machine.
 
 | Attempt | Result |
 |---|---|

@@ -1,6 +1,6 @@
 # Independent test of pruning and bounded blobs
 
-A tester who had not written [pruning without all ten members](pruning.md) read its code and its replaced tests, and tried to break it for about 10 minutes. Most experiments ran the nodes' code in virtual time.
+A tester who had not written [pruning without all ten members](../pruning.md) read its code and its replaced tests, and tried to break it for about 10 minutes. Most experiments ran the nodes' code in virtual time.
 
 | Experiment | Result |
 |---|---|

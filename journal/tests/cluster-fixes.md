@@ -1,6 +1,6 @@
 # Independent test of the cluster's changes since ddfcc8e
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 The diffs of replication, node, control plane (without the status and dashboard), router and deadline were read up to e4345297.
 

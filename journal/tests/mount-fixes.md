@@ -1,6 +1,6 @@
 # Independent test of the mount's changes since ddfcc8e
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 Each find shows on 4c7568f0, and passes with its control and on ddfcc8e.
 

@@ -1,6 +1,6 @@
 # Independent test of the operator's tools, on 7dc725c1
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 By a model, on unchanged programs, on a machine with a load average of up to 280. No run lost data.
 

@@ -1,6 +1,6 @@
 # Recorded check of the core (7dc725c1)
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 A model ran this test, on a shared machine whose load average was 50 to 350. Timing results are therefore only leads.
 

@@ -2,7 +2,7 @@
 
 Status: current
 
-A model that had not written [the mechanism](s3-calls.md) tested it for about 20 minutes, beside [the working copies](independent-test-working-copies.md).
+A model that had not written [the mechanism](../s3-calls.md) tested it for about 20 minutes, beside [the working copies](working-copies.md).
 It used two real gateways, and a loopback proxy that drops a response and sends the repetition to the other gateway. Another client saved the key between the attempts.
 
 | Trial | Result |

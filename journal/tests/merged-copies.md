@@ -1,6 +1,6 @@
 # Working copies, clients of ddfcc8e, and slow writes at the controllers
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 Commit 9995b153. Each find repeated at least twice, and passed its control.
 
@@ -33,11 +33,11 @@ Seen, without a script:
 - After a merge, a command on one subdirectory leaves the doubt on all others, so an edit that is made there afterwards is a false conflict. Fixed since: `merged-then-fetched`.
 - Recovering files from a backup with `cp -an` counts as a merge, so each pending edit is a conflict.
 - After a killed `put -r` of this release, a `get -r` of ddfcc8e turns the files that were never stored into conflicts.
-- Without a free inode, a working copy of ddfcc8e refuses `put -r`, because it cannot get its first marker. [Fixed since](bugs/marker-refused-backups.md).
+- Without a free inode, a working copy of ddfcc8e refuses `put -r`, because it cannot get its first marker. [Fixed since](../bugs/marker-refused-backups.md).
 
 By reading:
 
-- A repeated `put -r` creates a deleted directory again, because directories get no intent. [Confirmed, and fixed](bugs/repeated-put-restored-directory.md).
+- A repeated `put -r` creates a deleted directory again, because directories get no intent. [Confirmed, and fixed](../bugs/repeated-put-restored-directory.md).
 - A repeated `--atomic` checks its other new files against the interrupted command's base version, so a name that was deleted since, and deliberately created again, is a false conflict.
 
 Not tried: NFS, SMB and FAT; different clocks on two copies; Unison and Syncthing; network partitions; old clients with faults during the restarts of an upgrade.

@@ -2,7 +2,7 @@
 
 Status: current
 
-A model that had not written [the record](working-copy-record.md) tested it for about 20 minutes, beside [the S3 calls](independent-test-s3-calls.md).
+A model that had not written [the record](../working-copy-record.md) tested it for about 20 minutes, beside [the S3 calls](s3-calls.md).
 The most productive method was one script of 19 jobs and restores, run on real clusters of the previous release and of the new code.
 
 ## Findings

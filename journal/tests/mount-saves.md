@@ -1,6 +1,6 @@
 # Independent test of the mount and the clients
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 Commit 7dc725c1, Linux 7.3, as root, on a machine with a load average of up to 335. Each script showed its bug in 2 of 2 runs and passed with `CONTROL=1`. Each has a note with its cause. No fix was available to check that a script then passes.
 

@@ -1,6 +1,6 @@
 # Independent test of the fixes to nodes, replication and controllers
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 By a model, on b6d9fc47 and its ancestors, compared with a80a3508.
 
@@ -28,12 +28,12 @@ By a model, on b6d9fc47 and its ancestors, compared with a80a3508.
 
 1. Once, "pruning waits because a current file cannot be rebuilt" was logged although no file was lost. It may come from a restarted first member that is behind.
 2. By reading: a quorum read passes no witnesses to `findBase`. A member that has loaded its replica and has seen no batch since counts as restarted, so a staged write can get "unavailable" instead of a conflict without any restart.
-   Outcome: confirmed, but only while such a member still lacks the overlapping batch at the read. The rule was [reverted](bugs/false-conflict-beside-old-disks.md).
+   Outcome: confirmed, but only while such a member still lacks the overlapping batch at the read. The rule was [reverted](../bugs/false-conflict-beside-old-disks.md).
 3. By reading: the probe that replaces a refusal (payloads over 8 KiB) sets `isVersionRefused`, but its reply has no `KnownVersion`.
-   Outcome: [fixed](bugs/probe-counted-as-refusal-of-version.md).
+   Outcome: [fixed](../bugs/probe-counted-as-refusal-of-version.md).
 4. By reading: if one full member's reply to a small write is late, its earlier report of space stays valid for a large deletion that follows at once.
-   Outcome: [fixed](bugs/recovery-forced-refused-deletion.md) after an idle second. Disks that fill within a second of a decision remain a limit.
+   Outcome: [fixed](../bugs/recovery-forced-refused-deletion.md) after an idle second. Disks that fill within a second of a decision remain a limit.
 5. Before cluster version 4, a spread allocation with a rename is not pruned. The journal says so, but the known issues do not.
-   Outcome: confirmed. [Open](bugs/open-rename-stops-prunes-in-format-3.md), with a test and a row.
+   Outcome: confirmed. [Open](../bugs/open-rename-stops-prunes-in-format-3.md), with a test and a row.
 6. By reading: a cached key with `MayLackGrants` makes each search by time depend on the controllers.
-   Outcome: true by reading, for a key without access to the history, until its first lookup after the controllers have heard enough nodes. It is the [cost of that fix](bugs/recovery-denies-history-access.md), whose tests cover the refusal and the renewal. The row on waiting controllers now names it.
+   Outcome: true by reading, for a key without access to the history, until its first lookup after the controllers have heard enough nodes. It is the [cost of that fix](../bugs/recovery-denies-history-access.md), whose tests cover the refusal and the renewal. The row on waiting controllers now names it.

@@ -1,6 +1,6 @@
 # Independent test of the fixes to the mount's locks
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 By a model that had written none of the code. As root, on a loaded machine. It covers 1a82e68a, 75010ea2, 12a303b6, bebc065f and the mount's part of 8f205f57.
 Each script showed its bug at bebc065f, and passed with `CONTROL=1`. The causes come from the code and the controls; no fix was available to confirm them.

@@ -65,7 +65,7 @@ The common kind: silence was taken for agreement. A node without a memory of a g
 
 - `finish-recovery --force` still confirms an outdated record, if a heard member has one and those that know better are only down. Their data is kept and reported, but not served.
 - A recovery can end before any node of a later group has started. Its allocations are absent until then. Known nodes are reported, and their removal needs `--force`.
-  [controller-recovery.md](controller-recovery.md#nodes-that-a-recovery-did-not-hear) has both fixes, and what they leave open.
+  [controller-recovery.md](../controller-recovery.md#nodes-that-a-recovery-did-not-hear) has both fixes, and what they leave open.
 - 4 nodes that were down for long, and 2 empty disks, can verify an old state.
 - A node whose certificate a backup does not know exits once during the recovery, and is not heard in it.
 - Two controllers with old disks beside a current one wait until an operator follows the procedure for two lost disks.

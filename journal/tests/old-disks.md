@@ -2,7 +2,7 @@
 
 Status: current
 
-A model that had not written [the mechanism](old-disks.md) tested it for about 30 minutes.
+A model that had not written [the mechanism](../old-disks.md) tested it for about 30 minutes.
 
 ## Real processes
 

@@ -1,6 +1,6 @@
 # Independent test of the fixes in the mount, the gateway and the working copies
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 Tested: 256df8c7 against ddfcc8e, each with 10 nodes and 1 or 2 gateways, on a heavily loaded machine.
 

@@ -1,6 +1,6 @@
 # Independent test of the mount's locks, mappings and holes
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 By a model that had written none of the code. Linux 7.3, as root. Each script showed its bug in at least 2 runs, and passed with `CONTROL=1`. Each has a note with its cause. The causes come from the code, the controls and knowledge of the kernel; no fix was available to confirm them.
 

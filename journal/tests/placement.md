@@ -2,7 +2,7 @@
 
 Status: current
 
-A model that had not written [the mechanism](recovery-without-force.md) read it, and ran four scenarios on real processes, once each. They took about 5 minutes together.
+A model that had not written [the mechanism](../recovery-without-force.md) read it, and ran four scenarios on real processes, once each. They took about 5 minutes together.
 
 | Scenario | Result |
 |---|---|

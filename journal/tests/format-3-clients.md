@@ -1,6 +1,6 @@
 # Independent test of the clients and connectors (commit 84cf6d95)
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 ## Finds
 

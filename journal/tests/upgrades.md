@@ -1,6 +1,6 @@
 # Independent test of the core and the operator's tools (a80a3508)
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 No run lost a confirmed file or returned wrong content.
 
@@ -49,7 +49,7 @@ Rolling upgrade from ddfcc8e, all passed:
 - In one of those four runs, a node was still `node_full` 60 s after the deletion of most data, with 13 of 32 MiB free. It may be the known issue of a large index.
 - In another, with four full nodes and faults, an `rm -r` took 21 s, and three S3 requests got no answer. Afterwards a healthy cluster showed `repair_stalled`.
 - By reading: `mayNotFit` also misses disks that fill during a coordinator's term.
-- By reading: a node of ddfcc8e ignores `ReportRequest.CatalogEntry`, and counts as having synced it. So an adoption or deletion during a rolling upgrade is not durable at its acknowledgment. [Fixed since](bugs/controller-api-leads.md).
-- By reading: in `PhaseConfirming`, `resolveAllocation` gives a user "permission denied" for an existing name, and "unavailable" for an absent one. [Fixed since](bugs/controller-api-leads.md).
-- By reading: the day of `unproven_rollback` restarts with the node. A move back into the group, or `nodes remove` without `--force`, ends it earlier. [The first is in the fault model, and the second erases nothing](bugs/power-cut-blocked-release.md).
+- By reading: a node of ddfcc8e ignores `ReportRequest.CatalogEntry`, and counts as having synced it. So an adoption or deletion during a rolling upgrade is not durable at its acknowledgment. [Fixed since](../bugs/controller-api-leads.md).
+- By reading: in `PhaseConfirming`, `resolveAllocation` gives a user "permission denied" for an existing name, and "unavailable" for an absent one. [Fixed since](../bugs/controller-api-leads.md).
+- By reading: the day of `unproven_rollback` restarts with the node. A move back into the group, or `nodes remove` without `--force`, ends it earlier. [The first is in the fault model, and the second erases nothing](../bugs/power-cut-blocked-release.md).
 - Not tried: adoptions, the restore of a backup of empty controllers, and drains that wait for space.

@@ -1,6 +1,6 @@
 # Independent test of the S3 and working-copy fixes (0b58b6fa, f2839eac, 4e48b060)
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 Each find ran on 10 nodes, showed at least twice, passes its control, and was compared with ddfcc8e. Its note has the cause.
 

@@ -1,6 +1,6 @@
 # Independent test of the core, and the recorded check
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 The code was that of ddfcc8e. The machine had 32 cores and a load average of 60 to 180, so timing results are only leads.
 

@@ -2,7 +2,7 @@
 
 Status: current
 
-It covers [snapshots.md](snapshots.md), and took only about 10 minutes. Each experiment ran once, with one controller and 11 nodes, or 20 for a spread allocation.
+It covers [snapshots.md](../snapshots.md), and took only about 10 minutes. Each experiment ran once, with one controller and 11 nodes, or 20 for a spread allocation.
 
 ## Found: an unknown outcome for a refused snapshot
 
@@ -23,7 +23,7 @@ But the command reported an outage and an unknown outcome. The client now checks
 
 ## Two missed conflicts stay open
 
-[The test of conflicts](independent-test-conflicts.md) left both without a test. Each now has an expected-failure test and a row in the README.
+[The test of conflicts](conflicts.md) left both without a test. Each now has an expected-failure test and a row in the README.
 
 - An origin's first request to a run of a home. A home could refuse a request without its clock ID, and the origin repeat it with the reading in that refusal. That is not built.
 - `put -r --force`. The previous release promised no more: a put began with its own call, and the flag replaced each file "whichever side changed it". `cp -r` begins all files with the command, and `put` could do the same.

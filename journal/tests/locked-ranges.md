@@ -1,6 +1,6 @@
 # Independent test of the mount's locked ranges
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 By a model that had written none of the code. As root, on a loaded machine. It covers bebc065f, 8f9c4fef, 038b896f and a9c5e839, and a draft of the revert of the rebase (4103c673, since amended to 701477f3, which was not run).
 Each script showed its bug at a9c5e839, and passed with `CONTROL=1`.

@@ -1,6 +1,6 @@
 # Test of the fixes to S3, MD5, streams and merged working copies (15a7b2db)
 
-By a model that had written none of the code. The outcome of each find is in [the index of bugs](bugs/README.md).
+By a model that had written none of the code. The outcome of each find is in [the index of bugs](../bugs/README.md).
 
 Read and exercised: 8f205f57, 3ccbe9b0, 8cd16f77, d2195886, d373db7b, d0b33104, 9995b153. Only read: 46e57816. Not covered: 1a82e68a, 20451427, the product change of 01bef49c apart from one paused gateway.
 
@@ -25,7 +25,7 @@ Read and exercised: 8f205f57, 3ccbe9b0, 8cd16f77, d2195886, d373db7b, d0b33104, 
 
 ## Leads
 
-- As PID 1 of a namespace, `put -` stored a truncated stream in 5 of 785 mixed runs with signals from 5 ms on, and in none from 0.25 s on. The signal probably preceded its handlers, so the kernel discarded it. [A later test](bugs/open-early-signal-misses-pid-1.md) confirmed that.
+- As PID 1 of a namespace, `put -` stored a truncated stream in 5 of 785 mixed runs with signals from 5 ms on, and in none from 0.25 s on. The signal probably preceded its handlers, so the kernel discarded it. [A later test](../bugs/open-early-signal-misses-pid-1.md) confirmed that.
 - `cp -r` of a working copy, edits, and then `cp -al` before its first command gave false merge conflicts (once).
 - By reading: a backup that lists the marker before a command and copies the record after it looks merged; `rsync -a` to exFAT cannot create the link; a restore's later marker hides a following merge.
 - Not run: C++ attempts while the cluster version rises, future `Last-Modified`, ffmpeg at a paused gateway, and a balancer that polls `/readyz`.

@@ -2,7 +2,7 @@
 
 Status: current
 
-It covers [conflict-rule.md](conflict-rule.md) and [format-3.md](format-3.md), and took about 25 minutes on a busy machine.
+It covers [conflict-rule.md](../conflict-rule.md) and [format-3.md](../format-3.md), and took about 25 minutes on a busy machine.
 
 ## Found: an abandoned save replaced a later one
 
