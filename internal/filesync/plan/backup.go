@@ -7,7 +7,7 @@ import (
 
 // MarkBackups sets the Doubt of the files that came from a backup of a part of the working copy, or are absent from one.
 // A backup of all of it needs no rule, because it has its own record. The caller first provides what NeedsDigest asks for.
-// journal/working-copy-record.md and journal/independent-test-working-copies.md have the cases behind the rules.
+// journal/working-copy-record.md and journal/tests/working-copies.md have the cases behind the rules.
 func MarkBackups(files []*File) {
 	isGenerated := findGeneratedFiles(files)
 	markEarlierContent(files, isGenerated)

@@ -1,0 +1,2 @@
+// Package deployment tests `ostraka dev`, the systemd units, signals and the monitoring ports.
+package deployment

@@ -1,0 +1,2 @@
+// Package membership tests how nodes join, drain and are replaced, on real processes.
+package membership

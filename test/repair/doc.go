@@ -1,0 +1,2 @@
+// Package repair tests repair and the scrub, on real processes.
+package repair

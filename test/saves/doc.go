@@ -1,0 +1,2 @@
+// Package saves tests quorums, conflicts and rollback, on real processes.
+package saves

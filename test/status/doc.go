@@ -1,0 +1,2 @@
+// Package status tests the findings of the status, on real processes.
+package status
