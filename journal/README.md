@@ -45,6 +45,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [staging](staging.md) | Staging and confirmation are state machines | Current |
 | [engine](engine.md) | The engine is internal, and each call has one deadline | Current |
 | [large-files](large-files.md) | Buffers, read-ahead and connections of large transfers | Superseded in part by [staging.md](staging.md), for the sending of stripes |
+| [network-delay](network-delay.md) | A TUN device delays loopback for benchmarks, and tests count rounds in lockstep | Current |
 | [transport](transport.md) | The codec, the connections and their health | Superseded in part by [versions.md](versions.md), for the negotiation of versions |
 | [versions](versions.md) | One table of messages, negotiated wire versions, and a cluster version | Current |
 | [wake-ups](wake-ups.md) | A lone message is written without a hand-off | Current |

@@ -64,6 +64,8 @@ type Engine struct {
 	placer   *spreading.Placer
 	cache    *blobcache.Cache
 
+	// forwarder is gateways, unless WrapTransports has replaced it.
+	forwarder struct{ router.GatewayCaller }
 	locations spreading.LocationCache
 
 	// lifetime ends at Close, and bounds background work.
@@ -95,8 +97,9 @@ func New(config Config) *Engine {
 	groups.env = e.env
 	go groups.runRefreshes(e.lifetime)
 	e.stager = staging.NewStager(e.env)
+	e.forwarder.GatewayCaller = e.gateways
 	routerConfig := router.Config{
-		Environment: e.env, Gateways: e.gateways, ListGateways: control.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,
+		Environment: e.env, Gateways: &e.forwarder, ListGateways: control.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,
 		GetClusterVersion: func() wire.Version { return control.GetMap().ClusterVersion },
 	}
 	if self := config.Credentials.Self; self.Role == security.RoleGateway {
@@ -105,6 +108,13 @@ func New(config Config) *Engine {
 	e.router = router.New(routerConfig)
 	e.placer = spreading.NewPlacer(spreading.Config{Environment: e.env, Stager: e.stager, Router: e.router, StartTask: e.startCleanup})
 	return e
+}
+
+// WrapTransports lets an instrument observe the calls to nodes, and the forwarded writes. It must precede the first read or write.
+func (e *Engine) WrapTransports(
+	wrapNodes func(wire.Transport) wire.Transport, wrapGateways func(router.GatewayCaller) router.GatewayCaller,
+) {
+	e.env.Transport, e.forwarder.GatewayCaller = wrapNodes(e.env.Transport), wrapGateways(e.forwarder.GatewayCaller)
 }
 
 // GetControl returns the connection to the controllers.
