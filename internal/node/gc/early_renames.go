@@ -36,7 +36,7 @@ func (c *Collector) submitUnlessRenamed(allocation cluster.AllocationID, t *trac
 	case t.renameCursor > state.Head.Version:
 		// A later batch may have a rename.
 		c.submitPrune(allocation, t, head, change, done, history.Condition{Kind: history.ConditionAllocationVersion, Version: state.Head.Version})
-	case history.Format(c.catalog.GetClusterVersion()) < history.CurrentFormat:
+	case c.catalog.GetClusterVersion() < 4:
 		done(errRenameNeedsFormat)
 	default:
 		// Any batch upgrades the allocation, but no client may be writing.

@@ -72,7 +72,7 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 	if p := t.permitted; p != nil && !t.state.IsPrunedTo(min(t.target, p.change.Version)) && c.getUptime()-p.uptime < permissionTimeout {
 		change := p.change
 		change.Version = min(t.target, change.Version)
-		if change.Prune.KeepsReplaced && t.state.Format < history.CurrentFormat {
+		if change.Prune.KeepsReplaced && t.state.Format < 4 {
 			return func() { c.submitUnlessRenamed(allocation, t, head, change, done) }
 		}
 		return func() { c.submitPrune(allocation, t, head, change, done) }

@@ -32,6 +32,11 @@ type Responder interface {
 
 // Handle serves one request. It may answer after it returns, and keeps payload unless it reports that the caller may reuse it.
 func (n *Node) Handle(sender Sender, kind wire.Kind, payload []byte, responder Responder) (isPayloadReusable bool) {
+	// The connection may be older than the cluster version.
+	if err := wire.CheckClientVersion(sender.GetWireVersion(), n.catalog.GetClusterVersion()); err != nil {
+		responder.Fail(err)
+		return false
+	}
 	message := wire.GetMessage(kind)
 	if message.Service != wire.ServiceReplica {
 		n.handleBackground(sender, kind, payload, responder)

@@ -20,6 +20,13 @@ func setInformedCount(c *nodetest.Cluster, count int) {
 	}
 }
 
+func setClusterVersion(c *nodetest.Cluster, version wire.Version) {
+	c.ClusterVersions = map[cluster.NodeID]wire.Version{}
+	for id := range cluster.NodeID(cluster.MemberCount) {
+		c.ClusterVersions[id+1] = version
+	}
+}
+
 func readFormat(client *nodetest.Client) history.Format {
 	return client.Read(history.Query{Kind: history.QueryState}).Answer.State.Format
 }
@@ -53,8 +60,37 @@ func TestOneBatchUpgradesOnceSevenMembersKnowTheClusterVersion(t *testing.T) {
 	require.Equal(t, history.CurrentFormat, readFormat(created))
 }
 
+func TestFormatFollowsTheClusterVersion(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	client := c.NewClient(c.CreateAllocation())
+	for version := wire.MinVersion; version <= wire.MaxVersion; version++ {
+		setClusterVersion(c, version)
+		for _, content := range []string{"a", "b", "c"} {
+			client.Put("file", content)
+		}
+		require.Equal(t, history.Format(version), readFormat(client))
+	}
+}
+
+func TestClusterVersion5RefusesEarlierClients(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	setClusterVersion(c, 4)
+	previous := c.NewClient(c.CreateAllocation())
+	previous.WireVersion = 4
+	previous.Put("file", "content")
+
+	setClusterVersion(c, 5)
+	for _, request := range []wire.Request{&wire.Prepare{Allocation: previous.Allocation}, &wire.Read{Allocation: previous.Allocation}} {
+		err := previous.CallNode(1, request, wire.GetMessage(request.GetKind()).NewReply())
+		require.ErrorIs(t, err, wire.ErrPermission)
+		require.ErrorContains(t, err, "upgrade the client")
+	}
+	require.Equal(t, "content", c.NewClient(previous.Allocation).Get("file"))
+}
+
 func TestAnswerToThePreviousReleaseOmitsNewFields(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
+	setClusterVersion(c, 4)
 	allocation := c.CreateAllocation()
 	current, previous := c.NewClient(allocation), c.NewClient(allocation)
 	previous.WireVersion = wire.MinVersion
@@ -68,6 +104,7 @@ func TestAnswerToThePreviousReleaseOmitsNewFields(t *testing.T) {
 
 func TestClientOfThePreviousReleaseWritesBehindAnAbandonedUpgrade(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
+	setClusterVersion(c, 4)
 	allocation := c.CreateAllocation()
 	upgrader, previous := c.NewClient(allocation), c.NewClient(allocation)
 	previous.WireVersion = wire.MinVersion
@@ -89,6 +126,6 @@ func TestClientOfThePreviousReleaseWritesBehindAnAbandonedUpgrade(t *testing.T) 
 	previous.Put("other", "after")
 	require.Less(t, c.Clock.GetElapsed()-start, time.Second)
 	require.Equal(t, "acknowledged", previous.Get("upgrade"))
-	require.Equal(t, history.CurrentFormat, readFormat(previous))
+	require.EqualValues(t, 4, readFormat(previous))
 	c.RequireConverged(time.Minute)
 }

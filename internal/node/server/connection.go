@@ -29,6 +29,9 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
 	}
+	if err := wire.CheckClientVersion(rpc.GetVersion(state), s.control.GetMap().ClusterVersion); err != nil {
+		return nil, err
+	}
 	// Package forward authenticates the peer, for the whole connection.
 	handleForwarded, err := forward.NewHandler(ctx, s.router, peer, s.control)
 	if err != nil {

@@ -169,7 +169,7 @@ var changeKinds = [...]struct {
 	ChangeCopyVersion:       {name: "copy", fields: fieldPath | fieldSource | fieldAttributes | fieldFlags | fieldVersion, addsData: true},
 }
 
-func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }
+func (k ChangeKind) isValid() bool { return int(k) < len(changeKinds) && changeKinds[k].name != "" }
 
 func (k ChangeKind) hasField(field fieldSet) bool {
 	return k.isValid() && changeKinds[k].fields&field != 0

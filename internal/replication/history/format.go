@@ -14,8 +14,8 @@ const (
 	// BaseFormat is that of an ordinary new batch, which a client of every supported wire version can parse.
 	// The rules of State.Format apply to it.
 	BaseFormat Format = 3
-	// CurrentFormat is that of the batch which upgrades an allocation. It needs the cluster version with the same number.
-	CurrentFormat Format = 4
+	// CurrentFormat is the highest. A batch above BaseFormat upgrades its allocation, and needs the cluster version with the same number.
+	CurrentFormat Format = 5
 )
 
 // isLegacy reports whether the batch is of format 1 or 2. Such a batch is still applied from a stored tail, and by a straggler.
@@ -24,7 +24,7 @@ func (a *applier) isLegacy() bool { return a.state.Format == 0 }
 
 // hasFormat reports whether the rules of format apply to the batch.
 //
-//nolint:unparam // Each rule names the format that added it.
+//nolint:unparam,nolintlint // Each rule names the format that added it.
 func (a *applier) hasFormat(format Format) bool { return a.state.Format >= format }
 
 // convertLegacyFields sets the explicit fields for which a decoded batch of format 2 has other encodings.

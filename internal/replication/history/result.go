@@ -108,7 +108,7 @@ var statusTexts = [...]string{
 }
 
 func (s Status) String() string {
-	if int(s) < len(statusTexts) {
+	if int(s) < len(statusTexts) && statusTexts[s] != "" {
 		return statusTexts[s]
 	}
 	return fmt.Sprintf("status %d", uint8(s))

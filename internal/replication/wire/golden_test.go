@@ -3,6 +3,7 @@ package wire_test
 import (
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"reflect"
 	"slices"
@@ -29,8 +30,16 @@ var localFields = []string{
 // firstVersions has the kinds that are newer than wire.MinVersion.
 var firstVersions = map[wire.Kind]wire.Version{wire.KindCheckRanges: 4, wire.KindFetchClientWrite: 4, wire.KindHandOverAttempts: 4}
 
+// isInVersion is false below version 5 for the reserved numbers of docs/formats.md.
+func isInVersion(number uint8, version wire.Version) bool {
+	const firstReservedNumber = 70
+	return number < firstReservedNumber || version >= 5
+}
+
 func listKinds(version wire.Version) []wire.Kind {
-	return slices.DeleteFunc(wire.ListKinds(), func(kind wire.Kind) bool { return firstVersions[kind] > version })
+	return slices.DeleteFunc(wire.ListKinds(), func(kind wire.Kind) bool {
+		return firstVersions[kind] > version || !isInVersion(uint8(kind), version)
+	})
 }
 
 // listSamples returns one for each type of request and reply, and one for the content of ReadReply.Answer.
@@ -55,8 +64,10 @@ func describeEncodings(version wire.Version) string {
 		message := wire.GetMessage(kind)
 		fmt.Fprintf(&text, "kind %d %s: %T, %T, access %d\n", kind, message.Name, message.NewRequest(), message.NewReply(), message.Access)
 	}
-	for status := wire.StatusOK; !strings.HasPrefix(status.String(), "status "); status++ {
-		fmt.Fprintf(&text, "status %d: %s\n", status, status)
+	for status := range wire.Status(math.MaxUint8) {
+		if !strings.HasPrefix(status.String(), "status ") && isInVersion(uint8(status), version) {
+			fmt.Fprintf(&text, "status %d: %s\n", status, status)
+		}
 	}
 	for _, err := range []error{
 		wire.ErrVersionBehind, wire.ErrContended, wire.ErrOutcomeUnknown, wire.ErrUnconfirmed,

@@ -5,7 +5,7 @@ import "math"
 // Kind identifies the type of a request on the wire. Values never change.
 type Kind uint8
 
-// The kinds. Each has a row in messages.
+// The kinds. Each has a row in messages. docs/formats.md, "Reserved numbers", assigns the unused values.
 const (
 	KindPrepare        Kind = 1
 	KindAccept         Kind = 2

@@ -41,7 +41,7 @@ func (s Status) String() string {
 		"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready",
 		"permission denied", "no space", "invalid request", "too much uncommitted data", "held by another coordinator",
 	}
-	if int(s) < len(names) {
+	if int(s) < len(names) && names[s] != "" {
 		return names[s]
 	}
 	return fmt.Sprintf("status %d", uint8(s))

@@ -40,6 +40,10 @@ func (s *simulation) getClusterVersion(node cluster.NodeID) wire.Version {
 	if s.clock.GetElapsed() < s.upgrade.raisedAt+time.Duration(node-1)*s.upgrade.spacing {
 		return wire.MinVersion
 	}
+	if s.upgrade.hasOldClients {
+		// Version 5 would refuse them.
+		return 4
+	}
 	return wire.MaxVersion
 }
 
