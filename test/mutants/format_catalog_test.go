@@ -10,7 +10,7 @@ const (
 // These violate the rules of an allocation's upgrade.
 var _ = registerMutants([]mutant{
 	{"upgrade-with-six-offers", upgradeBatchTest, []edit{
-		{"replication/coordinator/format_upgrade.go", "< cluster.WriteQuorum", "< cluster.DataCount"},
+		{"replication/coordinator/format_upgrade.go", "-cluster.WriteQuorum]", "-cluster.DataCount]"},
 	}},
 	{"upgrade-tail-sent-to-previous-release", abandonedUpgradeTest, []edit{
 		{"node/node/write.go", "FindUnreadableTail(version); isFound", "FindUnreadableTail(version); isFound && false"},
