@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,6 +24,9 @@ const simulatorTest = "TestSchedules"
 
 var surveyScheduleCount = flag.Int("survey-schedules", 0,
 	"run up to this many schedules of the simulator on every mutant, and report the first violation")
+
+var changedPaths = flag.String("changed-paths", "",
+	"run only the mutants that edit one of these comma-separated files, or that a changed catalog declares")
 
 // mutant is a defect, with the test that detects it: simulatorTest, one of package coordinator,
 // or DIRECTORY.TEST for any other package, such as "internal/node/node.TestName".
@@ -36,8 +41,15 @@ type edit struct{ path, original, replacement string }
 // mutants has the entries of every catalog file.
 var mutants []mutant
 
+// catalogNames has the file that declares each mutant, by the mutant's name.
+var catalogNames = map[string]string{}
+
 // registerMutants has a result so that a catalog file can call it in a declaration.
 func registerMutants(catalog []mutant) []mutant { //nolint:unparam // A declaration needs a value.
+	_, catalogPath, _, _ := runtime.Caller(1)
+	for _, m := range catalog {
+		catalogNames[m.name] = filepath.Base(catalogPath)
+	}
 	mutants = append(mutants, catalog...)
 	return mutants
 }
@@ -53,8 +65,18 @@ func locateTest(detectedBy string) (testedPackage, testName string) {
 	return "./internal/replication/coordinator", detectedBy
 }
 
+// isSelected applies the flag -changed-paths.
+func (m mutant) isSelected() bool {
+	paths := strings.Split(*changedPaths, ",")
+	return *changedPaths == "" || slices.Contains(paths, "test/mutants/"+catalogNames[m.name]) ||
+		slices.ContainsFunc(m.edits, func(e edit) bool { return slices.Contains(paths, filepath.Join("internal", e.path)) })
+}
+
 func TestEveryMutantIsDetected(t *testing.T) {
 	for _, m := range mutants {
+		if !m.isSelected() {
+			continue
+		}
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			output := runTest(t, m, m.detectedBy)
