@@ -71,6 +71,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [stragglers-in-a-quorum](stragglers-in-a-quorum.md) | Why writes stall when stragglers become part of the quorum | Current |
 | [compaction](compaction.md) | Compaction goes by cost and benefit, and writes slow before they are refused | Current |
 | [two-devices](two-devices.md) | A node keeps large fragments on a second device | Current |
+| [disk-emulation](disk-emulation.md) | Hard disks are emulated as block devices, beneath unchanged binaries | Current |
 
 ## Control plane
 

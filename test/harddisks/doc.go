@@ -1,0 +1,2 @@
+// Package harddisks counts the disk work of operations, on real processes with emulated hard disks.
+package harddisks
