@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -61,7 +62,13 @@ func startStalledUploads(t *testing.T, c *clustertest.Cluster) *stalledUploads {
 		})
 		u.workers.Go(func() error {
 			defer markStalled()
-			return upload(io.MultiReader(bytes.NewReader(content[:stallOffset]), stall, bytes.NewReader(content[stallOffset:])))
+			err := upload(io.MultiReader(bytes.NewReader(content[:stallOffset]), stall, bytes.NewReader(content[stallOffset:])))
+			select {
+			case <-u.resumed:
+				return err
+			default:
+				return fmt.Errorf("the upload %q ended at %s, before its input resumed: %w", path, time.Now().Format(time.StampMilli), err)
+			}
 		})
 	}
 	stalls.Wait()
