@@ -34,6 +34,18 @@ func mergeCallStarts(first, second callStart) callStart {
 	return callStart{first.time, first.isFirstAttempt || second.isFirstAttempt}
 }
 
+// mergeReusedCallStarts is mergeCallStarts for an ID that several calls may have had.
+// Each first attempt begins a new call, as it does within one gateway.
+func mergeReusedCallStarts(first, second callStart) callStart {
+	if first.isFirstAttempt && second.isFirstAttempt {
+		if first.time.After(second.time) {
+			return first
+		}
+		return second
+	}
+	return mergeCallStarts(first, second)
+}
+
 type failedCall struct {
 	start       callStart
 	failureTime time.Time
@@ -103,8 +115,12 @@ func (h *handler) backdateRepetition(r *request) error {
 	h.crashes.recordRestarts(askedAt, answers)
 	// A gateway that no longer answers may have handed the attempt over since beginAttempt.
 	r.callStart = mergeCallStarts(h.openCalls.findStart(r.getCallID()), r.callStart)
+	merge := mergeCallStarts
+	if r.mayReuseID() {
+		merge = mergeReusedCallStarts
+	}
 	for _, attempt := range answers {
-		r.callStart = mergeCallStarts(callStart{attempt.StartTime, attempt.IsFirstAttempt}, r.callStart)
+		r.callStart = merge(callStart{attempt.StartTime, attempt.IsFirstAttempt}, r.callStart)
 	}
 	r.isFirstAttemptLost = !r.callStart.isFirstAttempt && h.gatewayLosses.mayHaveLostAttempt(r.callStart.time, answers)
 	r.isAfterCrash = !r.callStart.isFirstAttempt && h.crashes.hasCrashEvidence(servingIDs, answers)

@@ -230,9 +230,10 @@ func (c *openCalls) listFailedAttempts() (attempts []engine.FailedAttempt) {
 		maps.Copy(calls, source.recent)
 		for id, call := range calls {
 			if failureAge := time.Since(call.failureTime); failureAge < maxRepetitionDelay {
-				// A local attempt that is too old to be listed can still have the call's earliest start.
+				// An attempt that is too old to be listed can still have the call's earliest start.
 				local, _ := c.failed.findValue(id)
-				call.start = mergeCallStarts(call.start, local.start)
+				handedOver, _ := c.handedOver.findValue(id)
+				call.start = mergeCallStarts(local.start, handedOver.start)
 				attempts = append(attempts, engine.FailedAttempt{ID: id, Age: time.Since(call.start.time), FailureAge: failureAge})
 			}
 		}

@@ -179,6 +179,16 @@ func TestOnlyAFirstAttemptReplacesAHandedOverStart(t *testing.T) {
 	}
 }
 
+func TestHandoverKeepsTheStartOfAnExpiredHandedOverAttempt(t *testing.T) {
+	var calls openCalls
+	id, firstTime, secondTime := cluster.UniqueID{Sequence: 1}, time.Now().Add(-130*time.Second), time.Now().Add(-65*time.Second)
+	calls.failed.setValue(id, failedCall{callStart{time: secondTime}, secondTime}, minEndedCallCount)
+	calls.handedOver.setValue(id, failedCall{callStart{time: firstTime}, firstTime}, minEndedCallCount)
+	attempts := calls.listFailedAttempts()
+	require.Len(t, attempts, 1)
+	require.GreaterOrEqual(t, attempts[0].Age, 130*time.Second)
+}
+
 func TestHandoverKeepsTheStartOfAnExpiredLocalAttempt(t *testing.T) {
 	var calls openCalls
 	id, startTime := cluster.UniqueID{Sequence: 1}, time.Now().Add(-time.Hour)

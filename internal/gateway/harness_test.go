@@ -29,6 +29,7 @@ func TestS3(t *testing.T) {
 	}{
 		// These two repeat an unknown first attempt, which needs a cluster without a recent crash of a gateway.
 		{"overtaken-attempt", testOvertakenAttemptOfCppIsNotApplied}, {"copied-repetition", testProxysCopyOfARepetitionHasNoConflict},
+		{"forked-failed-start", testForkedJobInheritsNoFailedStart},
 		{"buckets", testBuckets}, {"sizes", testSizes}, {"keys", testKeys}, {"metadata", testMetadata},
 		{"ranges", testRanges}, {"read-conditions", testReadConditions}, {"write-conditions", testWriteConditions},
 		{"checksums", testChecksums}, {"listing", testListing}, {"refusals", testRefusals},

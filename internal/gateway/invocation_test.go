@@ -38,6 +38,31 @@ func testReusedInvocationIDBeginsANewCall(f *fixture) {
 	}
 }
 
+// The jobs' first attempts fail at different gateways. Only a save after the later one overlaps the repetition.
+func testForkedJobInheritsNoFailedStart(f *fixture) {
+	refuseAttempt := func(gateway *fixture, key string) {
+		_, err := gateway.asForkedCpp(1).put(key, makeData(2), s3.PutObjectInput{ContentMD5: aws.String("1B2M2Y8AsgTpgAmY7PhCfg==")})
+		f.requireError(err, http.StatusBadRequest, "BadDigest")
+		time.Sleep(overlapMargin)
+	}
+	for key, gateways := range map[string][2]*fixture{"forward": {f, f.withSecondGateway()}, "reverse": {f.withSecondGateway(), f}} {
+		refuseAttempt(gateways[0], key)
+		f.mustPut(key, makeData(3))
+		time.Sleep(overlapMargin)
+		refuseAttempt(gateways[1], key)
+		f.asForkedCpp(2).mustPut(key, makeData(2))
+		f.requireContent(key, makeData(2))
+
+		overlappedKey := key + "-overlapped"
+		refuseAttempt(gateways[0], overlappedKey)
+		refuseAttempt(gateways[1], overlappedKey)
+		f.mustPut(overlappedKey, makeData(3))
+		_, err := f.asForkedCpp(2).put(overlappedKey, makeData(2), s3.PutObjectInput{})
+		f.requireError(err, http.StatusConflict, "OperationAborted")
+		f.requireContent(overlappedKey, makeData(3))
+	}
+}
+
 func testOvertakenAttemptOfCppIsNotApplied(f *fixture) {
 	f.mustPut("file", makeData(1))
 	delayed := f.asAttempt(1).withChangedRequests(func(r *http.Request) {

@@ -18,6 +18,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Operations that must not share a batch](batch-packing.md)
 - [A batch that wrote a path twice missed its conflict](batch-writes-path-twice.md)
 - [Bucket calls trusted the cache of names, or discarded it](bucket-name-cache.md)
+- [Two gateways combined the starts of a call wrongly](call-start-across-gateways.md)
 - [Bulk deletions in one bucket made others fail](bulk-delete-overload.md)
 - [A full member cannot delete many keys](bulk-deletion-fills-filesystem.md)
 - [Each step of a call had its own timeout](call-deadline.md)
