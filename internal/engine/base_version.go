@@ -43,6 +43,11 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 	}
 	// Staged blobs go to the ID that this read finds, so it checks the write grant.
 	err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) error {
+		endStep, err := c.waitForAdmission(ctx, id)
+		if err != nil {
+			return err
+		}
+		defer endStep()
 		defer c.recordRead(id, c.engine.env.Clock.GetElapsed())
 		read, err := wait.ForCallback(ctx, func(done func(*coordinator.ReadResult, error)) {
 			c.engine.router.GetCoordinator(id).ReadWithBase(query, c.engine.convertToElapsed(startedAt), c.getRefusalTime(), done)

@@ -52,6 +52,10 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 	} else if m.Base.startedAt.IsZero() {
 		m.Base.startedAt = c.getStartTime()
 	}
+	if len(m.bodies) > 0 {
+		// A refusal would waste the upload.
+		c.deadline.MarkAdmitted()
+	}
 	switch err = m.Operation.Validate(); {
 	case err != nil:
 		err = MakeInvalidError("%v", err)
@@ -71,6 +75,11 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 // commitToName commits a mutation without a base version. Its coordinator derives one from the start time.
 func (c Call) commitToName(ctx context.Context, m *Mutation) (result history.Result, err error) {
 	err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) (err error) {
+		endStep, err := c.waitForAdmission(ctx, id)
+		if err != nil {
+			return err
+		}
+		defer endStep()
 		result, err = c.CommitTo(ctx, id, m)
 		return err
 	})

@@ -67,6 +67,7 @@ type Engine struct {
 	// forwarder is gateways, unless WrapTransports has replaced it.
 	forwarder struct{ router.GatewayCaller }
 	locations spreading.LocationCache
+	pacers    sync.Map // cluster.GroupID to *overload.Pacer
 
 	// lifetime ends at Close, and bounds background work.
 	lifetime context.Context
@@ -94,12 +95,13 @@ func New(config Config) *Engine {
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	groups := &directory{source: control, refreshRequests: make(chan struct{}, 1)}
 	e.env = clock.NewEnvironment(e.nodes, groups)
-	groups.env = e.env
+	groups.env, e.env.Load = e.env, e.nodes.GetLoadTracker()
 	go groups.runRefreshes(e.lifetime)
 	e.stager = staging.NewStager(e.env)
 	e.forwarder.GatewayCaller = e.gateways
 	routerConfig := router.Config{
 		Environment: e.env, Gateways: &e.forwarder, ListGateways: control.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,
+		GatewayLoad:       e.gateways.GetLoadTracker(),
 		GetClusterVersion: func() wire.Version { return control.GetMap().ClusterVersion },
 	}
 	if self := config.Credentials.Self; self.Role == security.RoleGateway {

@@ -44,6 +44,11 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	if query := &options.Query; c.version != nil && (query.Kind == history.QueryFile || query.Kind == history.QueryList) {
 		query.AtVersion, query.Version = true, *c.version
 	}
+	endStep, err := c.waitForAdmission(ctx, id)
+	if err != nil {
+		return ReadResult{}, err
+	}
+	defer endStep()
 	key := blobcache.Key{Allocation: id, Path: options.Query.Path}
 	var cached blobcache.Blob
 	if options.WithData {

@@ -9,4 +9,13 @@ var _ = registerMutants([]mutant{
 	{"expired-write-is-submitted", "internal/engine/router.TestWriteThatExpiresInTheQueueNeverReachesTheCoordinator", []edit{
 		{"engine/router/admission.go", "if !isAdmitted {", "if false {"},
 	}},
+	{"load-is-not-reported", "internal/testing/sim.TestSlownessCreatesNoWork", []edit{
+		{"base/overload/meter.go", "minClientCount = 48", "minClientCount = 4800"},
+	}},
+	{"queueing-counts-as-failure", "internal/testing/sim.TestSlownessCreatesNoWork", []edit{
+		{"base/overload/report.go", "const delayFactor = 6", "const delayFactor = 0"},
+	}},
+	{"calls-are-not-paced", "internal/testing/sim.TestSlownessCreatesNoWork", []edit{
+		{"base/overload/pacer.go", "interval := p.config.GetInterval()", "interval := 0 * p.config.GetInterval()"},
+	}},
 })

@@ -9,6 +9,7 @@ package deadline
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,7 +25,14 @@ type Deadline struct {
 	mutex sync.Mutex
 	// waitDuration is the part of Timeout that the call had used at lastWaitEnd.
 	waitDuration, lastWaitEnd time.Duration
+	isAdmitted                atomic.Bool
 }
+
+// IsAdmitted reports whether MarkAdmitted has been called.
+func (d *Deadline) IsAdmitted() bool { return d.isAdmitted.Load() }
+
+// MarkAdmitted exempts the further steps of the call from pacing.
+func (d *Deadline) MarkAdmitted() { d.isAdmitted.Store(true) }
 
 // GetTime returns the deadline of a step that begins at now. It may be earlier than now.
 func (d *Deadline) GetTime(now time.Duration) time.Duration {

@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -61,8 +62,13 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 	} else {
 		r.callHome(home, class, request, &a.reply, a.receiveReply)
 	}
-	a.timer = r.env.Clock.AfterFunc(checkInterval, func() { w.events.Run(a.checkHome) })
+	a.timer = r.env.Clock.AfterFunc(a.getCheckInterval(a.sentAt.elapsed), func() { w.events.Run(a.checkHome) })
 	w.interruptStep = func() { a.endAttempt(wire.Attempt{Err: w.cancelCause, HasUnresolvedCopy: true}) }
+}
+
+// getCheckInterval spaces the probes, and so lengthens the silence limit, by the reported load.
+func (a *remoteAttempt) getCheckInterval(now time.Duration) time.Duration {
+	return checkInterval + min(a.write.router.getAllowance(a.home, a.write.Allocation, now), maxProbeLatency)
 }
 
 // receiveReply also learns from a reply that arrives after the attempt has ended.
@@ -114,7 +120,7 @@ func (a *remoteAttempt) checkHome() {
 		a.endAttempt(wire.Attempt{Err: errConnectionSilent, HasUnresolvedCopy: true})
 	default:
 		a.write.watchSlowAttempt(a.home, now)
-		a.timer.Reset(checkInterval)
+		a.timer.Reset(a.getCheckInterval(now))
 	}
 }
 

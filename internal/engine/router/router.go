@@ -20,6 +20,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/limiter"
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -39,6 +40,8 @@ type GatewayCaller interface {
 type Config struct {
 	Environment *wire.Environment
 	Gateways    GatewayCaller
+	// GatewayLoad has the reports in the gateways' replies. It may be nil.
+	GatewayLoad *overload.Tracker[cluster.GatewayID]
 	// ListGateways returns those of the cached map.
 	ListGateways func() []cluster.Gateway
 	// GetClusterVersion returns that of the cached map. nil stands for wire.MaxVersion.
@@ -100,6 +103,17 @@ func (r *Router) getHealth(home wire.Home) wire.Health {
 		return r.env.Transport.GetHealth(home.Node)
 	}
 	return r.config.Gateways.GetHealth(home.Gateway)
+}
+
+// getAllowance returns the silence of a home of the allocation that queueing explains.
+// The reports of the members and of other homes count too, because a client rarely has a recent one of this home.
+func (r *Router) getAllowance(home wire.Home, allocation cluster.AllocationID, now time.Duration) time.Duration {
+	homeLoad := r.env.Load.GetRankedReport([]cluster.NodeID{home.Node}, 1, now)
+	if home.Node == 0 {
+		homeLoad = r.config.GatewayLoad.GetRankedReport([]cluster.GatewayID{home.Gateway}, 1, now)
+	}
+	return max(homeLoad.GetAllowance(), r.config.GatewayLoad.GetTypicalReport(now).GetAllowance(),
+		r.env.GetGroupLoad(r.env.Directory.GetGroup(allocation.Group)).GetAllowance())
 }
 
 func (r *Router) getProgressTime(home wire.Home, sentAt time.Duration) time.Duration {

@@ -71,6 +71,7 @@ func (r *Recoverer) getRollbackDelay(allocation cluster.AllocationID) (delay tim
 	if deadline <= r.Environment.Clock.GetElapsed() {
 		deadline += r.getTransferAllowance(&entry)
 	}
+	deadline += r.Environment.GetGroupLoad(group).GetAllowance()
 	// The order of the members rotates with the coordinator, to spread the recoveries and to pass over a member whose own have failed.
 	rank := (entry.Coordinator + uint64(slot)) % cluster.MemberCount
 	return deadline + time.Duration(rank)*staggerInterval - r.Environment.Clock.GetElapsed(), true

@@ -173,7 +173,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) {
 	id := s.getID()
 	env := clock.NewEnvironment(gatedTransport{pool, &s.gate}, s.control)
-	env.Clock = gatedClock{env.Clock, &s.gate}
+	env.Clock, env.Load = gatedClock{env.Clock, &s.gate}, pool.GetLoadTracker()
 	s.diskQueue = newDiskQueue(&s.gate)
 	collection := s.makeCollectionOptions(ctx, env)
 	s.filesystemID = readFilesystemID(cmp.Or(s.config.BulkDirectory, s.config.DataDirectory))

@@ -144,7 +144,7 @@ func (c *Coordinator) probeIfStalled() {
 	if t == nil || !t.isActive() || oldest == nil || oldest.isRecovery {
 		return
 	}
-	if c.waitUntil(max(oldest.submittedAt, c.progressAt, t.lastProbeAt) + stallProbeInterval) {
+	if c.waitUntil(max(oldest.submittedAt, c.progressAt, t.lastProbeAt) + stallProbeInterval + c.env.GetGroupLoad(t.group).GetAllowance()) {
 		t.lastProbeAt = c.now
 		c.wakeAt = min(c.wakeAt, c.now+stallProbeInterval)
 		c.sendProbes(t, c.getIdleMembers(), &wire.Read{Allocation: c.allocation, Query: probeQuery})

@@ -18,6 +18,10 @@ const (
 	// spareCount further members are asked from the start if the transport advises it, so that the slowest two set no latency.
 	spareCount       = 2
 	maxHedgeInterval = 100 * time.Millisecond
+	// maxSpareAllowance is reached if the members report queues, which spares would lengthen.
+	maxSpareAllowance = 50 * time.Millisecond
+	// maxLoadedInterval keeps the timer precise enough for the timeouts that it also enforces.
+	maxLoadedInterval = 500 * time.Millisecond
 )
 
 // ParkTimeout bounds the time for which a member delays its reply to a Read, while it waits for a commit.
@@ -63,14 +67,16 @@ func (c *Coordinator) hasDeadlinePassed(options *ReadOptions, now time.Duration)
 }
 
 func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
-	r := &quorumRead{coordinator: c, options: options, startedAt: startedAt, done: done, interval: c.env.Transport.GetHedgeDelay()}
+	r := &quorumRead{coordinator: c, options: options, startedAt: startedAt, done: done}
 	r.minEpoch = max(minEpoch, c.allocation.CreationEpoch)
+	r.group = c.env.Directory.GetGroup(c.allocation.Group)
+	r.allowance = c.env.GetGroupLoad(r.group).GetAllowance()
+	r.interval = max(c.env.Transport.GetHedgeDelay(), r.getMinInterval())
 	if options.asksAllMembers {
 		r.spareCount = cluster.MemberCount - cluster.DataCount
-	} else if c.env.Transport.ShouldSendSpares() {
+	} else if c.env.Transport.ShouldSendSpares() && r.allowance < maxSpareAllowance {
 		r.spareCount = spareCount
 	}
-	r.group = c.env.Directory.GetGroup(c.allocation.Group)
 	if r.hasStaleMap() {
 		c.env.Directory.RequestRefresh()
 	} else {
@@ -127,6 +133,8 @@ type quorumRead struct {
 	fragments erasure.Fragments
 	timer     wire.Timer
 	interval  time.Duration
+	// allowance is the silence that the load of the members explains, as of the last timer.
+	allowance time.Duration
 	// lastSentAt follows the start of the last first request to a member in this phase. contacted has those members.
 	lastSentAt time.Duration
 	contacted  cluster.SlotSet
@@ -139,6 +147,8 @@ type quorumRead struct {
 	conclusion  func()
 	isConcluded bool
 }
+
+func (r *quorumRead) getMinInterval() time.Duration { return min(r.allowance, maxLoadedInterval) }
 
 func (r *quorumRead) hasStaleMap() bool { return r.group == nil || r.group.Epoch < r.minEpoch }
 
@@ -363,11 +373,14 @@ func (r *quorumRead) handleTimer() {
 		env := r.coordinator.env
 		elapsed := env.Clock.GetElapsed() - r.startedAt
 		r.expireRead(elapsed)
-		r.timerCount++
-		r.asked = r.pending
-		r.interval = min(2*r.interval, maxHedgeInterval)
+		// Replies may have raised the allowance since the timer was set.
+		if r.allowance = env.GetGroupLoad(r.group).GetAllowance(); elapsed >= min(r.allowance, stallTimeout/2) {
+			r.timerCount++
+			r.asked = r.pending
+		}
+		r.interval = max(min(2*r.interval, maxHedgeInterval), r.getMinInterval())
 		r.timer.Reset(r.interval)
-		mustRecover = r.phase == phaseDecision && r.recovery.claimIfDue(env, r.rule.getHighestPromise(), elapsed, r.roundTime)
+		mustRecover = r.phase == phaseDecision && r.recovery.claimIfDue(env, r.rule.getHighestPromise(), elapsed, max(r.roundTime, r.allowance/2))
 	}
 	r.endEvent()
 	if mustRecover {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/overload"
 )
 
 // Environment is all that a state machine knows of its process. No method of
@@ -16,6 +17,29 @@ type Environment struct {
 	IDs       *cluster.IDSource
 	// Random returns uniformly distributed values. It is safe for concurrent use.
 	Random func() uint64
+	// Load has the reports in the nodes' replies. It may be nil.
+	Load *overload.Tracker[cluster.NodeID]
+}
+
+// GetGroupLoad returns the load that half of the members report, which no quorum can avoid. group may be nil.
+func (e *Environment) GetGroupLoad(group *cluster.Group) overload.Report {
+	if group == nil || e.Load == nil || !e.Load.HasLoad(e.Clock.GetElapsed()) {
+		return overload.Report{}
+	}
+	var nodes [cluster.MemberCount]cluster.NodeID
+	for slot := range nodes {
+		nodes[slot] = group.Members[slot].Node
+	}
+	return e.Load.GetRankedReport(nodes[:], cluster.MemberCount/2, e.Clock.GetElapsed())
+}
+
+// NewPacer returns one for this process's calls to a group.
+func (e *Environment) NewPacer(id cluster.GroupID) *overload.Pacer {
+	return overload.NewPacer(overload.PacerConfig{
+		GetInterval: func() time.Duration { return e.GetGroupLoad(e.Directory.GetGroup(id)).Interval },
+		GetElapsed:  e.Clock.GetElapsed, Random: e.Random,
+		Schedule: func(delay time.Duration, task func()) { e.Clock.AfterFunc(delay, task) },
+	})
 }
 
 // TrafficClass selects the connection to a node, so that one class cannot queue behind another.

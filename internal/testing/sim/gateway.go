@@ -48,6 +48,7 @@ func (p *process) startRouter(home wire.Home) {
 	p.home = home
 	p.router = router.New(router.Config{
 		Environment: p.env, Gateways: gatewayCaller{p}, ListGateways: p.listGateways, Self: home, CoordinatorCapacity: math.MaxInt,
+		GatewayLoad: &p.gatewayLoad,
 	})
 }
 

@@ -182,7 +182,7 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 			server.servedCalls = slices.DeleteFunc(server.servedCalls, func(served *call) bool { return served.isAnswered })
 		}
 		server.servedCalls = append(server.servedCalls, c)
-		server.runEvent(func() {
+		server.runRequest(c.sender, func() {
 			if s.trace != nil {
 				s.logf("%s -> %s: %s", c.sender.name, server.name, summary)
 			}
@@ -230,6 +230,7 @@ func (c *call) Reply(reply codec.Value) {
 	if s.trace != nil {
 		s.logf("%s <- %s: %s, arrives in %v", c.sender.name, c.server.name, describeMessage(reply, payload), delay)
 	}
+	c.attachLoadReport(delay)
 	c.finishAfter(delay, nil)
 }
 

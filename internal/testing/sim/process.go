@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/node/node"
@@ -62,12 +63,17 @@ type process struct {
 	attempts []*attempt
 
 	silentConnections map[*machine]silentConnection
+
+	// cpu is nil unless requests take time.
+	cpu         *limitedCPU
+	gatewayLoad overload.Tracker[cluster.GatewayID]
 }
 
 func (s *simulation) newProcess(name string) *process {
 	p := &process{sim: s, name: name, groups: s.getMap(), ballots: map[uint64]cluster.Ballot{}}
 	p.env = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
 	p.silentConnections, p.cachedRunIDs = map[*machine]silentConnection{}, map[cluster.NodeID]cluster.RunID{}
+	p.env.Load = new(overload.Tracker[cluster.NodeID])
 	p.stager = staging.NewStager(p.env)
 	return p
 }

@@ -79,3 +79,12 @@ func peekTimestampAge(descriptor uintptr, now time.Time) time.Duration {
 	_, _ = binary.Decode(control[unix.CmsgLen(0):], binary.NativeEndian, &timestamp) // the size is checked
 	return now.Sub(time.Unix(timestamp.Unix()))
 }
+
+// GetInputAge returns the time since the kernel last received data, within a kernel tick, or 0 if that is unknown.
+func (c *Conn) GetInputAge() time.Duration {
+	var info unix.TCPInfo
+	if c.raw != nil {
+		_ = c.raw.Control(func(descriptor uintptr) { readTCPInfo(descriptor, &info) }) // A closed connection has no age.
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}

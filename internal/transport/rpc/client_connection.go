@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -57,6 +58,7 @@ type clientConnection struct {
 	// Calls up to lastCallID exist. Those up to lastWrittenID may have reached the server, and those up to lastFinishedID have ended.
 	lastCallID, lastWrittenID, lastFinishedID uint64
 	lastCallAt                                time.Duration
+	lastPingID                                uint64
 
 	idleTimer *time.Timer
 	wasUsed   bool // since idleTimer was set
@@ -132,11 +134,19 @@ func (c *clientConnection) sendPing() {
 	c.sendPingLocked()
 }
 
+// sendPingLocked does nothing while a ping is unanswered, because that one's reply would show the same.
 func (c *clientConnection) sendPingLocked() {
+	if _, isPending := c.pending[c.lastPingID]; !isPending {
+		c.queuePing()
+	}
+}
+
+func (c *clientConnection) queuePing() {
 	if c.closed {
 		return
 	}
-	_ = c.queue.push(header{frameType: framePing, callID: c.lastCallID + 1}, nil) // An empty frame is never too large.
+	c.lastPingID = c.lastCallID + 1
+	_ = c.queue.push(header{frameType: framePing, callID: c.lastPingID}, nil) // An empty frame is never too large.
 	c.addCall(pendingCall{startedAt: getElapsed(), category: wire.CategoryPing})
 	c.startWriter()
 }
@@ -239,6 +249,9 @@ func (c *clientConnection) adoptStream(s *stream) error {
 
 func (c *clientConnection) receiveFrame(s *stream) error {
 	h, payload, err := s.readFrame()
+	if err == nil && h.frameType == frameReply {
+		c.peer.load.RecordReport(overload.Code(h.code), getElapsed())
+	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("connection to %s broke: %w", s.socket.RemoteAddr(), err)
@@ -317,7 +330,7 @@ func (c *clientConnection) drain() {
 	defer c.mutex.Unlock()
 	if !c.draining {
 		c.draining = true
-		c.sendPingLocked()
+		c.queuePing()
 	}
 }
 

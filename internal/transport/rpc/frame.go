@@ -6,7 +6,7 @@
 //
 //	payload length  4 bytes
 //	frame type      1 byte
-//	code            1 byte: the wire.Kind of a request, or the code of an error
+//	code            1 byte: the wire.Kind of a request, the overload.Code of a reply, or the code of an error
 //	call ID         8 bytes: chosen by the client, and 0 if no reply is expected
 package rpc
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -53,6 +54,15 @@ type latencyStatistics struct {
 	readTail quantileEstimate
 	// sharedFraction is the moving average, of fractionScale, of the calls that are not alone. Concurrent samples may overwrite each other.
 	sharedFraction atomic.Int64
+	// getTypicalReport, unless nil, covers a client whose calls are too rare for the estimates to follow an overload.
+	getTypicalReport func() overload.Report
+}
+
+func (s *latencyStatistics) getAllowance() time.Duration {
+	if s.getTypicalReport == nil {
+		return 0
+	}
+	return s.getTypicalReport().GetAllowance()
 }
 
 // addOccupancy records whether a call had no other call to share its system call with.
@@ -97,7 +107,7 @@ func (s *latencyStatistics) getMedian(category wire.LatencyCategory) time.Durati
 }
 
 func (s *latencyStatistics) getLateThreshold(category wire.LatencyCategory) time.Duration {
-	return max(minLateLatency, lateFactor*s.getMedian(category))
+	return max(minLateLatency, lateFactor*s.getMedian(category), s.getAllowance())
 }
 
 func (s *latencyStatistics) isLate(category wire.LatencyCategory, latency time.Duration) bool {

@@ -96,18 +96,19 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 		// The reader is in a callback, so input may be waiting.
 		c.health.endSilence()
 	}
-	if c.health.recordInterval(interval, c.peer.pool.getSilenceLimit(now), isDialing) {
+	allowance := c.peer.getAllowance(now)
+	if c.health.recordInterval(interval, c.peer.pool.getSilenceLimit(now)+allowance, isDialing) {
 		// The server may be delaying its replies on purpose, but it answers a ping at once.
 		c.sendPingLocked()
 	}
 	// On a saturated link, silence says nothing about a connection. Repair can wait for its timeout.
 	mayBeDropped := (c.class == wire.ClassForeground || c.class == wire.ClassBulk) &&
 		!isDialing && c.peer.pool.getSilenceLimit(now) == minSilence
-	if c.health.silence >= c.callTimeout/2 {
+	if c.health.silence >= c.callTimeout/2+allowance {
 		go c.failAfterSilence(mayBeDropped && c.class == wire.ClassForeground)
 		return false
 	}
-	if mayBeDropped && !c.hasTrialDial && !c.isServerBusy.Load() && c.health.silence >= c.getTrialDelay() {
+	if mayBeDropped && !c.hasTrialDial && !c.isServerBusy.Load() && c.health.silence >= c.getTrialDelay()+allowance {
 		c.hasTrialDial = true
 		go c.replaceIfDropped()
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/clock"
 )
@@ -52,6 +53,7 @@ type peer struct {
 	failure    atomic.Pointer[peerFailure]
 	nextPingAt atomic.Int64
 	progress   progressLog
+	load       *overload.Peer
 	// answeredCallStart is the latest start of a call or ping that has its reply. Concurrent replies may overwrite each other.
 	answeredCallStart atomic.Int64
 }
@@ -181,9 +183,14 @@ func (p *peer) probe() {
 		return
 	}
 	now, nextPingAt := getElapsed(), p.nextPingAt.Load()
-	if int64(now) >= nextPingAt && p.nextPingAt.CompareAndSwap(nextPingAt, int64(now+pingInterval)) {
+	if int64(now) >= nextPingAt && p.nextPingAt.CompareAndSwap(nextPingAt, int64(now+pingInterval+p.getAllowance(now))) {
 		connection.sendPing()
 	}
+}
+
+// getAllowance returns the silence that queueing explains. The other peers' reports count too, because this one's may be old.
+func (p *peer) getAllowance(now time.Duration) time.Duration {
+	return max(p.load.GetReport(now).GetAllowance(), p.pool.latency.getAllowance())
 }
 
 func (p *peer) listConnections() (connections []*clientConnection) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -59,6 +60,7 @@ type Pool[K comparable] struct {
 	// peers is replaced, under mutex, for each addition, so a lookup takes no lock.
 	peers atomic.Pointer[map[K]*peer]
 	mutex sync.Mutex
+	load  overload.Tracker[K]
 }
 
 // poolState is the part of a Pool that its peers and connections share.
@@ -94,6 +96,7 @@ func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
 	p.monitors[wire.ClassRepair].getInterval = func() time.Duration { return min(repairInterval, p.callTimeout/10) }
 	p.monitors[wire.ClassBulk].getInterval = func() time.Duration { return p.callTimeout / 10 }
 	p.monitors[wire.ClassProbe].getInterval = p.monitors[wire.ClassBulk].getInterval
+	p.latency.getTypicalReport = func() overload.Report { return p.load.GetTypicalReport(getElapsed()) }
 	p.peers.Store(&map[K]*peer{})
 	p.directory, p.closing = config.Directory, make(chan struct{})
 	if p.directory != nil {
@@ -140,6 +143,9 @@ func (p *Pool[K]) GetHedgeDelay() time.Duration { return p.latency.getHedgeDelay
 // ShouldSendSpares reports whether requests beyond a quorum would shorten reads without queueing.
 func (p *Pool[K]) ShouldSendSpares() bool { return p.latency.shouldSendSpares() }
 
+// GetLoadTracker returns the reports of the peers.
+func (p *Pool[K]) GetLoadTracker() *overload.Tracker[K] { return &p.load }
+
 // Connect dials the foreground connection of a peer that has none, so that the first call does not wait for a handshake.
 func (p *Pool[K]) Connect(key K) { _, _ = p.getPeer(key).getForegroundConnection() }
 
@@ -173,6 +179,7 @@ func (p *Pool[K]) getPeer(key K) *peer {
 		peers = maps.Clone(peers)
 		peers[key] = &peer{
 			pool:           &p.poolState,
+			load:           p.load.GetPeer(key),
 			name:           fmt.Sprint(key),
 			resolve:        func() (string, *tls.Config, error) { return p.resolve(key) },
 			getIncarnation: func() uint64 { return p.getIncarnation(key) },

@@ -13,10 +13,8 @@ import (
 const (
 	// noticeInterval paces the notices of a connection. It is well below minSilence.
 	noticeInterval = 100 * time.Millisecond
-	// handlingTimePerByte is the time for which a running handler counts as progress: 1 s for each megabyte of its request.
-	handlingTimePerByte = time.Microsecond
-	// maxBusyTime is the further time for which that handler keeps the connection from being silent.
-	maxBusyTime = 10 * time.Second
+	// maxContactAllowance renews the contact with a loaded peer well before a call is refused for lack of it.
+	maxContactAllowance = 2 * time.Second
 	// progressLifetime exceeds every timeout that counts from a progress.
 	progressLifetime = time.Minute
 )
@@ -72,7 +70,7 @@ func (p *Pool[K]) GetProgressTime(key K, sentAt time.Duration) time.Duration {
 func (p *Pool[K]) GetContactTime(key K) time.Duration {
 	target, now := p.getPeer(key), getElapsed()
 	contactAt := max(time.Duration(target.answeredCallStart.Load()), target.getProgressTime(now))
-	if now-contactAt >= pingInterval {
+	if now-contactAt >= pingInterval+min(target.getAllowance(now), maxContactAllowance) {
 		target.probe()
 	}
 	return contactAt
@@ -122,46 +120,6 @@ func (p *poolState) getSilenceLimit(now time.Duration) time.Duration {
 	return minSilence
 }
 
-// handlerWatch times the handler calls of a server connection. The connection's mutex guards it.
-type handlerWatch struct {
-	timer                  *time.Timer
-	isTimerSet, isHandling bool
-	// requestSize and duration describe the present handler call. duration advances with the timer.
-	requestSize int
-	duration    time.Duration
-}
-
-// watchHandler requires c.mutex. It sets the timer at most once in each noticeInterval.
-func (c *serverConnection) watchHandler(requestSize int) {
-	w := &c.watch
-	w.isHandling, w.requestSize, w.duration = true, requestSize, 0
-	switch {
-	case w.timer == nil:
-		w.timer = time.AfterFunc(noticeInterval, c.checkHandler)
-	case !w.isTimerSet:
-		w.timer.Reset(noticeInterval)
-	}
-	w.isTimerSet = true
-}
-
-func (c *serverConnection) checkHandler() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	w := &c.watch
-	w.duration += noticeInterval
-	expectedDuration := time.Duration(w.requestSize) * handlingTimePerByte
-	w.isTimerSet = w.isHandling && !c.closed && w.duration <= expectedDuration+maxBusyTime
-	if !w.isTimerSet {
-		return
-	}
-	w.timer.Reset(noticeInterval)
-	var notice progressNotice
-	if w.duration <= expectedDuration {
-		notice.callID = c.inlineCallID
-	}
-	c.queueNotice(&notice)
-}
-
 // reportPartialRequest tells the client that further bytes of the call callID have arrived.
 func (c *serverConnection) reportPartialRequest(callID uint64) {
 	c.mutex.Lock()
@@ -174,7 +132,7 @@ func (c *serverConnection) reportPartialRequest(callID uint64) {
 // queueNotice requires c.mutex. It sends nothing to a client that does not read its replies.
 func (c *serverConnection) queueNotice(notice *progressNotice) {
 	if c.queue.byteCount < replyBackpressureSize {
-		_ = c.queue.push(header{frameType: frameReply}, notice) // A notice is never too large.
+		_ = c.queue.push(c.makeReplyHeader(0), notice) // A notice is never too large.
 		c.startWriter()
 	}
 }

@@ -63,6 +63,7 @@ type Server struct {
 	mutex           sync.Mutex
 	connections     sync.WaitGroup
 	connectionCount atomic.Int64
+	watch           handlerWatch
 }
 
 // NewServer returns a server that is not listening yet.
@@ -98,6 +99,7 @@ func (s *Server) Drain() {
 	s.mutex.Unlock()
 	defer time.AfterFunc(drainTimeout, s.cancel).Stop()
 	s.connections.Wait()
+	s.watch.close()
 }
 
 // Close closes all connections and waits until no Handler or Accept call runs. Later replies are dropped.
@@ -106,6 +108,7 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.connections.Wait()
+	s.watch.close()
 }
 
 func (s *Server) startConnection(connection net.Conn) {
@@ -127,8 +130,11 @@ func (s *Server) startConnection(connection net.Conn) {
 func (s *Server) serveConnection(connection net.Conn) error {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	c := newServerConnection(newStream(connection, s.config.TLS, tls.Server), cancel)
+	c := newServerConnection(newStream(connection, s.config.TLS, tls.Server), &s.watch, cancel)
 	context.AfterFunc(ctx, c.close)
+	if err := s.watch.open(); err != nil {
+		return err
+	}
 
 	timeout := time.AfterFunc(s.config.HandshakeTimeout, cancel)
 	handler, err := s.admitClient(ctx, c)

@@ -39,7 +39,7 @@ func (r Responder) GetVersion() wire.Version { return r.connection.stream.versio
 // Reply sends reply, which it encodes before it returns.
 func (r Responder) Reply(reply codec.Value) {
 	if r.IsExpected() {
-		r.connection.finishRequest(r, header{frameType: frameReply, callID: r.callID}, reply)
+		r.connection.finishRequest(r, r.connection.makeReplyHeader(r.callID), reply)
 	}
 }
 
@@ -54,6 +54,8 @@ func (r Responder) Fail(err error) {
 
 type serverConnection struct {
 	stream *stream
+	watch  *handlerWatch
+	burst  burst
 	// cancel ends the context that the accept hook received.
 	cancel func()
 	// runWriter is the method value of writeQueued, which a go statement would otherwise allocate.
@@ -69,14 +71,14 @@ type serverConnection struct {
 	// inlineCallID is the call that the reader is handling. The reader writes that reply itself
 	// before its next system call, which saves a wake-up and coalesces a burst of requests.
 	inlineCallID uint64
-	watch        handlerWatch
+	handlerCall  handlerCall
 	idleTimer    *time.Timer
 	// idlePeriods counts the expiries of idleTimer since the last frame.
 	idlePeriods int
 }
 
-func newServerConnection(s *stream, cancel func()) *serverConnection {
-	c := &serverConnection{stream: s, cancel: cancel}
+func newServerConnection(s *stream, watch *handlerWatch, cancel func()) *serverConnection {
+	c := &serverConnection{stream: s, watch: watch, cancel: cancel}
 	c.hasCapacity.L = &c.mutex
 	c.runWriter = c.writeQueued
 	return c
@@ -93,6 +95,7 @@ func (c *serverConnection) setProtocol(version wire.Version, class wire.TrafficC
 func (c *serverConnection) serveRequests(handler Handler, idleTimeout time.Duration) error {
 	c.stream.reportPartialFrame = c.reportPartialRequest
 	c.stream.socket.beforeRead = func() {
+		c.watch.endBurst(c)
 		c.flushReplies()
 		c.stream.observePartialFrame()
 	}
@@ -100,6 +103,7 @@ func (c *serverConnection) serveRequests(handler Handler, idleTimeout time.Durat
 	c.idleTimer = time.AfterFunc(idleTimeout, func() { c.checkIdle(idleTimeout) })
 	c.mutex.Unlock()
 	defer c.idleTimer.Stop()
+	defer c.watch.endBurst(c)
 
 	for {
 		err := c.serveRequest(handler)
@@ -124,6 +128,7 @@ func (c *serverConnection) serveRequest(handler Handler) error {
 	if h.frameType == framePing {
 		responder.Reply(nil)
 	} else {
+		c.watch.beginBurst(c)
 		handler(wire.Kind(h.code), payload, responder)
 	}
 	if c.queue.class == wire.ClassBulk {
@@ -137,7 +142,7 @@ func (c *serverConnection) startRequest(callID uint64, size int) Responder {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.idlePeriods, c.inlineCallID = 0, callID
-	c.watchHandler(size)
+	c.handlerCall = handlerCall{isRunning: true, requestSize: size}
 	if callID != 0 {
 		c.activeCount++
 		c.activeBytes += size
@@ -149,7 +154,7 @@ func (c *serverConnection) startRequest(callID uint64, size int) Responder {
 func (c *serverConnection) waitForCapacity() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.inlineCallID, c.watch.isHandling = 0, false
+	c.inlineCallID, c.handlerCall.isRunning = 0, false
 	if c.queue.byteCount >= chunkSize {
 		c.startWriter()
 	}
@@ -168,6 +173,10 @@ func (c *serverConnection) waitForCapacity() error {
 		return ErrClosed
 	}
 	return nil
+}
+
+func (c *serverConnection) makeReplyHeader(callID uint64) header {
+	return header{frameType: frameReply, code: uint8(c.watch.meter.GetCode()), callID: callID}
 }
 
 func (c *serverConnection) finishRequest(r Responder, h header, value codec.Value) {

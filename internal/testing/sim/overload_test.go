@@ -1,0 +1,158 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/overload"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	overloadClientCount = 200
+	// With nodeRequestCost, overloadCapacity operations per second all succeed within goodputLatency, and a sixth more do not.
+	nodeRequestCost  = 3 * time.Millisecond
+	overloadCapacity = 150
+	goodputLatency   = time.Second
+)
+
+type pacedClient struct {
+	*client
+	pacer *overload.Pacer
+}
+
+// overloadScenario is an open-loop load of independent Go clients on one group whose nodes have limited CPU.
+// A quarter of the operations write.
+type overloadScenario struct {
+	*simulation
+	clients []pacedClient
+	// phase counts the operations that end now.
+	phase *phaseOutcome
+}
+
+type phaseOutcome struct {
+	// timelyCount operations have succeeded within goodputLatency. failureCount omits those that a pacer has refused.
+	timelyCount, lateCount, refusalCount, failureCount, requestCount int
+	slowest                                                          time.Duration
+}
+
+func (o *phaseOutcome) getRequestsPerSuccess() float64 {
+	return float64(o.requestCount) / float64(o.timelyCount+o.lateCount)
+}
+
+func startOverloadScenario(s *simulation) *overloadScenario {
+	s.isRouted, s.cacheCapacity = true, overloadClientCount
+	s.startCluster(1)
+	s.startGateways(2)
+	for len(s.allocations) < overloadClientCount/4 {
+		s.groups[0].createAllocation()
+	}
+	s.profile.detectsFailures, s.profile.jitter = true, time.Millisecond
+	for _, m := range s.machines[1:] {
+		m.process.limitCPU(nodeRequestCost)
+	}
+	for _, m := range s.gateways {
+		m.process.limitCPU(nodeRequestCost)
+	}
+	scenario := &overloadScenario{simulation: s}
+	for index := range overloadClientCount {
+		p := s.newProcess(fmt.Sprint("client", index))
+		p.startRouter(wire.Home{})
+		// Low serials have far more clients than the rest.
+		model := s.allocations[s.random.IntN(1+s.random.IntN(len(s.allocations)))]
+		scenario.clients = append(scenario.clients, pacedClient{p.newRoutedClient(model), p.env.NewPacer(model.id.Group)})
+	}
+	return scenario
+}
+
+func (o *overloadScenario) countRequests() (count int) {
+	for _, p := range o.listProcesses() {
+		if p.cpu != nil {
+			count += p.cpu.requestCount
+		}
+	}
+	return count
+}
+
+func (o *overloadScenario) runPhase(rate int, duration time.Duration) phaseOutcome {
+	o.phase = &phaseOutcome{requestCount: -o.countRequests()}
+	for end := o.clock.GetElapsed() + duration; o.clock.GetElapsed() < end; {
+		o.startOperation(drawElement(o.simulation, o.clients...))
+		o.clock.Advance(time.Duration(o.random.ExpFloat64() * float64(time.Second) / float64(rate)))
+	}
+	o.phase.requestCount += o.countRequests()
+	return *o.phase
+}
+
+func (o *overloadScenario) startOperation(c pacedClient) {
+	startedAt := o.clock.GetElapsed()
+	recordResult := func(err error) {
+		c.pacer.RecordEnd()
+		latency := o.clock.GetElapsed() - startedAt
+		o.phase.slowest = max(o.phase.slowest, latency)
+		o.phase.failureCount += countTrue(err != nil)
+		o.phase.timelyCount += countTrue(err == nil && latency <= goodputLatency)
+		o.phase.lateCount += countTrue(err == nil && latency > goodputLatency)
+	}
+	run := func(isAdmitted bool) {
+		switch {
+		case !isAdmitted:
+			o.phase.refusalCount++
+		case o.drawChance(4):
+			c.submitWrite(c.newInlinePut(o.drawPath()), func(_ history.Result, err error) { recordResult(err) })
+		default:
+			c.startRead(history.Query{Kind: history.QueryFile, Path: o.drawPath()}, func(_ *coordinator.ReadResult, err error) { recordResult(err) })
+		}
+	}
+	if c.pacer.TryAdmit() {
+		run(true)
+	} else {
+		c.pacer.Enqueue(run)
+	}
+}
+
+func runOverloadScenario(t *testing.T, run func(*overloadScenario)) {
+	t.Parallel()
+	for seed := range *loadSeedCount {
+		require.NoError(t, runSimulation(seed, new(Coverage), nil, func(s *simulation) { run(startOverloadScenario(s)) }))
+	}
+}
+
+func TestSlownessCreatesNoWork(t *testing.T) {
+	const overloadSeconds = 8
+	runOverloadScenario(t, func(o *overloadScenario) {
+		normal := o.runPhase(overloadCapacity/4, 4*time.Second)
+		o.runPhase(4*overloadCapacity, 3*time.Second)
+		overloaded := o.runPhase(4*overloadCapacity, overloadSeconds*time.Second)
+		o.runPhase(overloadCapacity/4, 3*time.Second)
+		recovered := o.runPhase(overloadCapacity/4, 3*time.Second)
+		t.Logf("normal %+v, overloaded %+v, recovered %+v", normal, overloaded, recovered)
+		require.Zero(t, normal.lateCount+normal.refusalCount+normal.failureCount)
+		// Longer rounds make more writes of one allocation overlap, and those take further ballots.
+		require.LessOrEqual(t, overloaded.getRequestsPerSuccess(), 1.5*normal.getRequestsPerSuccess())
+		require.GreaterOrEqual(t, overloaded.timelyCount, overloadSeconds*overloadCapacity*2/3)
+		require.Zero(t, overloaded.failureCount)
+		require.Zero(t, recovered.lateCount+recovered.refusalCount+recovered.failureCount)
+	})
+}
+
+func TestPausedProcessesFailNoCallInOverload(t *testing.T) {
+	runOverloadScenario(t, func(o *overloadScenario) {
+		o.runPhase(2*overloadCapacity, 4*time.Second)
+		healthy := o.runPhase(2*overloadCapacity, 4*time.Second)
+		o.groups[0].getMember(0).process.suspendProcess()
+		o.groups[0].getMember(1).process.crashProcess()
+		o.gateways[0].process.suspendProcess()
+		faulty := o.runPhase(2*overloadCapacity, 4*time.Second)
+		t.Logf("healthy %+v, faulty %+v", healthy, faulty)
+		require.Zero(t, faulty.failureCount)
+		require.GreaterOrEqual(t, faulty.timelyCount, healthy.timelyCount*2/3)
+	})
+}

@@ -1,0 +1,54 @@
+# Slowness must not create work
+
+## The problem
+
+With 30,000 independent Go clients on 600 nodes, release 0.2.0 collapsed at the studio's load, and stayed broken after the load fell. Earlier runs had missed it, because a few busy gateways sent their load.
+
+One machine reproduces it: 20 nodes and 2 gateways on 2 cores, with data on tmpfs, and 1,500 clients on 4 other cores, in an open loop with the studio's mix. *Goodput* counts successes within 1 s, and *capacity* is the highest goodput of a ramp.
+At twice its capacity of 1,000 op/s, release 0.2.0 had a goodput of 217, and had not recovered 30 s after the load fell to 250.
+
+Five failure detectors took queueing for failure. Counts are per second, at half and then at twice the capacity, on a cluster of half that size.
+
+| Detector | Work that it created |
+|---|---|
+| A slow member was pinged every 100 ms, however many pings were unanswered | 1,200 to over 38,000 pings |
+| Each handler that waited for a lock sent a notice every 100 ms | 25 to 10,000 notices |
+| A second of silence started a trial dial | 0 to over 185 TLS handshakes |
+| A home was bypassed after 48 ms | 1.25 to 3.3 attempts for each write |
+| A read hedged after twice its client's usual latency | 7.5 to 12 requests for each read |
+
+Each threshold adapted to the client's own latencies, by 3% for each reply. That suits a gateway. A client with one call in two seconds needs minutes.
+Switching off any one detector gained nothing, and switching off all five still left 82 timely operations of 1,480 at four times the capacity, because nothing limited the queue.
+
+## The design
+
+**The server measures, because only it has enough samples.** The delay of a request is the age of its socket's data (`TCP_INFO`) plus the time in its handler. The mean of about 200 ms travels in the spare byte of each reply's frame header, which release 0.2.0 ignores.
+
+**Detectors add six times the delay that half of the group reports.** One slow member therefore changes nothing, and a paused one reports nothing. No detector is switched off.
+
+**Clients are paced, because a refusal by the node costs almost as much as a read.** Most of a small request's cost is its wake-up, its system calls and TLS. The node reports an interval: the delay above 20 ms, times its active clients over 20.
+The load is the clients over the interval, so the delay settles where that equals the capacity, for any number of clients. Each client gets the same rate, and one below that rate never waits.
+
+**A server with under 48 active clients reports nothing.** Those clients have enough samples of their own, and pacing a single busy client would only remove its batching.
+
+**Waiting or refusing depends on the caller.** A sequential caller sends less when it waits, so it waits for up to 3 s. A caller in an open loop does not: each of its calls would be late. It shows itself by starting a call while another waits, and not just after one has ended.
+Its newest call then goes first, and the others are refused after 0.4 s.
+
+## Results
+
+Single runs on a shared machine, with the cluster's cores at a higher priority.
+
+| Build | Capacity, op/s | Offered | Goodput | p50; p99 of successes | Recovery | TCP segments for each success |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 1,000 | 2,000 | 217 | 1.3 s; 7.4 s | Over 30 s | 298 |
+| Reports and pacing | 1,146 | 2,292 | 1,300 | 0.3 s; 5.0 s | 2.8 s | 63 |
+| The same | | 4,600 | 1,573 | 0.35 s; 4.2 s | 3.6 s | 54 |
+
+The goodput exceeds the capacity because the ramp stops at a p99 of 1 s, and because a busy node needs fewer wake-ups for each request.
+
+## What failed
+
+**An integral term.** In the simulator the interval oscillates, because clients learn it about one interval late. An integrator with a small proportional term should have been smoother. Of 24 settings, the best had 140 and 130 timely operations a second at 2.3 and 4.7 times the capacity, against 131 and 103 at slightly higher rates with the plain rule.
+Most were worse, down to 34, and neighbouring settings differed widely. The late operations were writes with several rounds, and not calls that had waited. The plain rule has no such tuning, and stays. The patch is in `experiments/overload-integral`.
+
+**A higher gain** of 2.5 or 5 times left the nodes idle for part of each oscillation, and changed the goodput by under 10%.
