@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+	"github.com/picoleta/ostraka/internal/base/resource"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/node/scrub"
 	nodeserver "github.com/picoleta/ostraka/internal/node/server"
@@ -26,6 +27,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` that clients and peers dial (default: --listen)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "", "`name` of what fails together with this node (default: the host name)")
 	addSpaceFlags(flags, &config)
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory",
+		"`size` of the node's memory, of which its index may cache 1/16 (default: the cgroup's limit, or the machine's memory)")
 	flags.Var((*repairShare)(&config.Repair.FixedShare),
 		"repair-throttle", "limit on background repair: adaptive, off, or a fixed share of one core, such as 0.25")
 	flags.DurationVar(&config.Repair.ScrubInterval, "scrub-interval", scrub.DefaultInterval,
@@ -39,7 +42,7 @@ func newNodeCommand() *cobra.Command {
 		if config.Repair.ScrubInterval <= 0 {
 			return newUsageError("--scrub-interval is %v, expected a positive duration", config.Repair.ScrubInterval)
 		}
-		config.Logger, config.Monitor = logger, monitor
+		config.Logger, config.Monitor, config.MemoryBytes = logger, monitor, cmp.Or(config.MemoryBytes, resource.GetMemorySize())
 		return nodeserver.Run(ctx, config)
 	})
 }

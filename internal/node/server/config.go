@@ -31,8 +31,10 @@ type Config struct {
 	JoinToken string
 	// CapacityBytes, if positive, limits the size of the store, or of its part in BulkDirectory. The default is the size of the filesystem.
 	CapacityBytes int64
-	Collection    gc.Timeouts
-	Repair        repair.Options
+	// MemoryBytes, if positive, is the node's share of the machine's memory, from which it sizes its caches.
+	MemoryBytes int64
+	Collection  gc.Timeouts
+	Repair      repair.Options
 	// Monitor, if set, serves the process's metrics and readiness.
 	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default.

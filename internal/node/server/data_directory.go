@@ -68,7 +68,7 @@ type dataDirectory struct {
 
 func newDataDirectory(config *Config, onFatal func(error)) *dataDirectory {
 	options := storage.Options{
-		BulkDirectory: config.BulkDirectory, Capacity: config.CapacityBytes,
+		BulkDirectory: config.BulkDirectory, Capacity: config.CapacityBytes, MemorySize: config.MemoryBytes,
 		OnFatal: onFatal, VerifyFragment: verifyFragment, Logger: config.Logger,
 	}
 	return &dataDirectory{path: config.DataDirectory, options: options, unreadableTimeout: defaultUnreadableTimeout}

@@ -13,8 +13,10 @@ import (
 const (
 	filterKeysPerWord = 6
 	filterBitsPerKey  = 5
-	// maxFilteredEntries is the size of the largest index that gets a filter, which then takes 43 MiB.
-	maxFilteredEntries = 16 << 20
+	// The filter may take 1/filterMemoryDivisor of the node's memory, or minFilterMemory. A larger index gets none.
+	filterMemoryDivisor = 32
+	minFilterMemory     = 43 << 20
+	filterWordSize      = 8
 	// filterScanLength is the number of keys that a rebuild adds between pauses.
 	filterScanLength = 16 << 10
 )
@@ -65,6 +67,23 @@ func (f *keyFilter) isFull() bool {
 	return f == nil || f.keyCount.Load() >= int64(len(f.words))*filterKeysPerWord
 }
 
+// getMaxFilteredEntries returns the size of the largest index that gets a filter.
+func (o *Options) getMaxFilteredEntries() int64 {
+	return max(o.MemorySize/filterMemoryDivisor, minFilterMemory) / filterWordSize * filterKeysPerWord / 2
+}
+
+// runFilterBuilder has its own goroutine, because the scan of a large index would delay migrations for minutes.
+func (s *Store) runFilterBuilder() {
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-s.filterWakeup:
+			_ = s.rebuildFilter() // It fails only if the store is closing.
+		}
+	}
+}
+
 // rebuildFilter replaces a full or missing filter by one with room for the index to double.
 func (s *Store) rebuildFilter() error {
 	if !s.filter.Load().isFull() {
@@ -72,7 +91,7 @@ func (s *Store) rebuildFilter() error {
 	}
 	entryCount, err := s.index.countEntries()
 	s.checkIndexRead(err)
-	if entryCount > maxFilteredEntries {
+	if entryCount > s.options.getMaxFilteredEntries() {
 		s.filter.Store(nil)
 		return nil
 	}

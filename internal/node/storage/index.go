@@ -18,9 +18,13 @@ import (
 )
 
 const (
-	blockCacheSize  = 96 << 20
+	// The block cache may take 1/blockCacheDivisor of the node's memory. It is filled on demand.
+	blockCacheDivisor = 32
+	minBlockCacheSize = 96 << 20
+	// maxTableSize keeps a table's filter, which is one block, well below the smallest shard of the cache: journal/index-memory.md.
+	maxTableSize    = 16 << 20
 	bloomBitsPerKey = 10
-	maxOpenTables   = 1000
+	maxOpenTables   = 16 << 10
 	// maxLevel0Sublevels bounds read amplification. Pebble stalls writes, but not ingestion.
 	maxLevel0Sublevels = 24
 )
@@ -44,13 +48,13 @@ const (
 	indexCreate
 )
 
-func (x *index) newPebbleOptions(filesystem *indexFS, logger *slog.Logger, fail func(error)) *pebble.Options {
+func (x *index) newPebbleOptions(filesystem *indexFS, logger *slog.Logger, memorySize int64, fail func(error)) *pebble.Options {
 	options := &pebble.Options{
 		FS:                         filesystem,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		DisableWAL:                 true,
 		MemTableSize:               64 << 10,
-		CacheSize:                  blockCacheSize,
+		CacheSize:                  max(memorySize/blockCacheDivisor, minBlockCacheSize),
 		MaxOpenFiles:               min(maxOpenTables, resource.ShareFileCache.CountDescriptors()),
 		L0CompactionThreshold:      8,
 		L0StopWritesThreshold:      1000,
@@ -75,7 +79,9 @@ func (x *index) newPebbleOptions(filesystem *indexFS, logger *slog.Logger, fail 
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.TargetFileSizes[0] = 8 << 20
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(int64(8<<20)<<level, maxTableSize)
+	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].IndexBlockSize = 256 << 10
 	options.EnsureDefaults()
@@ -87,7 +93,7 @@ func openIndex(d *directory, mode indexMode, options *Options, waiting *stall, f
 	x := &index{directory: d}
 	filesystem := &indexFS{FS: d.fs, directory: d, isServing: &x.isServing, readRetryTimeout: options.limits.readRetryTimeout}
 	filesystem.metadata.stall, filesystem.metadata.isServing = waiting, &x.isServing
-	x.options = x.newPebbleOptions(filesystem, options.Logger, fail)
+	x.options = x.newPebbleOptions(filesystem, options.Logger, options.MemorySize, fail)
 	x.options.ReadOnly, x.options.ErrorIfNotExists = mode == indexReadOnly, mode != indexCreate
 	x.options.DisableTableStats, x.options.DisableAutomaticCompactions = options.DisablesIndexJobs, options.DisablesIndexJobs
 	var err error

@@ -20,6 +20,7 @@ const (
 func (s *Store) startMaintenance() {
 	s.checkpointer.wakeup = make(chan struct{}, 1)
 	s.compactor.wakeup = make(chan struct{}, 1)
+	s.filterWakeup = make(chan struct{}, 1)
 	s.compactor.attempted = make(map[segmentID]time.Time)
 	s.compactor.lastPack = s.segments.findLastID(firstPackSegment)
 	s.maintenanceTimer = time.NewTimer(s.options.limits.maintenanceInterval)
@@ -31,6 +32,7 @@ func (s *Store) startMaintenance() {
 	}
 	s.background.Go(s.runCheckpointer)
 	s.background.Go(s.runCompactor)
+	s.background.Go(s.runFilterBuilder)
 }
 
 // armMaintenanceTimer requires the mutex. The interval varies, because a cluster's nodes get their first
@@ -69,6 +71,7 @@ func (s *Store) runCheckpointer() {
 			return
 		}
 		wait.SendSignal(s.compactor.wakeup)
+		wait.SendSignal(s.filterWakeup)
 		for s.mustWaitForIndex() && s.sleep(indexStallDelay) == nil {
 		}
 	}
@@ -118,9 +121,6 @@ func (s *Store) runCompactor() {
 		case <-s.closing:
 			return
 		case <-s.compactor.wakeup:
-		}
-		if s.rebuildFilter() != nil {
-			return
 		}
 		err := s.compactSegments(s.choosePolicy)
 		s.compactor.lastError.Store(&err)

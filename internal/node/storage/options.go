@@ -33,6 +33,8 @@ type Options struct {
 	// Capacity, if positive, is a quota in bytes that GetSpaceLevel applies besides the disk's free space.
 	// With a BulkDirectory, it applies to that device alone.
 	Capacity int64
+	// MemorySize is the memory of the node in bytes, from which the index's cache and filter are sized. 0 selects their minimum.
+	MemorySize int64
 	// OnFatal is called once, on any goroutine, when the store cannot continue:
 	// after a failed write or sync, or with an error for IsDamage. It
 	// must end the process; if it returns, the failed call blocks forever. The default panics.

@@ -54,6 +54,7 @@ type Store struct {
 
 	checkpointer checkpointer
 	compactor    compactor
+	filterWakeup chan struct{}
 	// isQuiet is true if the last maintenance interval had almost no writes.
 	isQuiet          atomic.Bool
 	maintenanceTimer *time.Timer
