@@ -73,6 +73,9 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [stragglers-in-a-quorum](stragglers-in-a-quorum.md) | Why writes stall when stragglers become part of the quorum | Current |
 | [compaction](compaction.md) | Compaction goes by cost and benefit, and writes slow before they are refused | Current |
 | [two-devices](two-devices.md) | A node keeps large fragments on a second device | Current |
+| [device-queue](device-queue.md) | Each device has one queue, which charges disk time to four priorities | Current |
+| [long-runs](long-runs.md) | Packs are sorted by key, and are written and read in runs | Current |
+| [index-memory](index-memory.md) | The index's cache and filter follow the node's memory, and its tables are small | Current |
 | [disk-emulation](disk-emulation.md) | Hard disks are emulated as block devices, beneath unchanged binaries | Current |
 
 ## Control plane

@@ -10,6 +10,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Appends starved, collapsed, or failed with their base](appends-starve.md)
 - [Adding flash to a half-full node pruned earlier versions](adding-flash-prunes-versions.md)
 - [A backup replaced a symbolic link](backup-replaced-link.md)
+- [A full disk queue froze a whole node](cache-probe-freezes-node.md)
 - [A canceled merge of access keys had a data race](canceled-shard-merge-races.md)
 - [A write that waited at its coordinator replaced later saves](base-version-after-wait.md)
 - [A batch recreates a file whose deletion has no record](batch-beyond-retained-log.md)

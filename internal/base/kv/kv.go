@@ -68,6 +68,8 @@ var (
 	ErrFragmentDamaged = errors.New("fragment is damaged")
 	// ErrFragmentUnreadable is the ErrFragmentDamaged of a read that the device failed. The stored bytes may be intact.
 	ErrFragmentUnreadable = fmt.Errorf("%w or unreadable", ErrFragmentDamaged)
+	// ErrDeviceBusy means that the read was not attempted, because its device hangs or has too many. It proves nothing about the fragment.
+	ErrDeviceBusy = errors.New("device is busy")
 )
 
 // NeedsReplacement reports whether err of Store.ReadFragment concerns the fragment itself, which should then be rebuilt.

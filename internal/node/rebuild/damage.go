@@ -27,11 +27,22 @@ const (
 // ReadFragments returns only verified fragments, and has damaged ones replaced. It needs neither
 // a membership nor a lock: fragments are immutable, and former members serve them too.
 func (r *Rebuilder) ReadFragments(request *wire.FetchFragments) wire.FetchFragmentsReply {
-	return r.ReadFragmentsFrom(r.Store, request)
+	return r.readFragments(r.Store, request, kv.PriorityRepair)
 }
 
-// ReadFragmentsFrom is ReadFragments from store, which is the node's or its cached view.
+// ReadFragmentsFrom is ReadFragments for a client. store is the node's or its cached view.
 func (r *Rebuilder) ReadFragmentsFrom(store kv.Store, request *wire.FetchFragments) wire.FetchFragmentsReply {
+	return r.readFragments(store, request, kv.PriorityForeground)
+}
+
+func (r *Rebuilder) readFragments(store kv.Store, request *wire.FetchFragments, priority kv.Priority) wire.FetchFragmentsReply {
+	if len(request.Addresses) > 1 || priority != kv.PriorityForeground {
+		keys := make([][]byte, len(request.Addresses))
+		for i, address := range request.Addresses {
+			keys[i] = replica.MakeFragmentKey(request.Allocation, address)
+		}
+		store = kv.PreloadFragments(store, keys, priority, maxFetchBytes)
+	}
 	reply, byteCount := wire.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
 	isSalvaging := r.isSalvaging(request.Allocation)
 	for i, address := range request.Addresses {
@@ -41,7 +52,10 @@ func (r *Rebuilder) ReadFragmentsFrom(store kv.Store, request *wire.FetchFragmen
 			r.reportDamage(request.Allocation, address)
 			reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err)
 		} else if err != nil && !kv.NeedsReplacement(err) {
-			r.ObserveReadFailure(request.Allocation, err)
+			// Repair also waits for compaction, so its refusal shows no fault.
+			if priority == kv.PriorityForeground || !errors.Is(err, kv.ErrDeviceBusy) {
+				r.ObserveReadFailure(request.Allocation, err)
+			}
 			return wire.FetchFragmentsReply{Status: wire.StatusNotReady}
 		}
 		byteCount += len(fragment)

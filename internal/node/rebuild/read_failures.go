@@ -50,6 +50,6 @@ func (r *Rebuilder) ObserveReadFailure(allocation cluster.AllocationID, err erro
 	f.err, f.errTime = err, now
 	if now >= f.nextLogTime {
 		f.nextLogTime = now + readErrorLogInterval
-		r.Logger.Error("cannot read fragments, which are kept; check the file permissions and the descriptor limit", "error", err)
+		r.Logger.Error("cannot read fragments, which are kept; check the disks, the file permissions and the descriptor limit", "error", err)
 	}
 }

@@ -50,7 +50,7 @@ func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
 		findings = append(findings, api.Finding{
 			Kind: findingReadsFailing, Severity: api.HealthDegraded,
 			Description: fmt.Sprintf("cannot read fragments: %q", failures.Err),
-			NextStep:    "check the file permissions and the descriptor limit; no data is lost",
+			NextStep:    "check the disks, the file permissions and the descriptor limit; no data is lost",
 		})
 	}
 	for _, store := range s.directory.setAside {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -29,6 +30,7 @@ func (s *server) WriteMetrics(w monitoring.Writer) {
 		w.WriteGauge("node_capacity_bytes", "Size of the filesystem, or --capacity if that is lower.", float64(usage.Capacity))
 		w.WriteGauge("node_used_bytes", "Size of the log segments and the index.", float64(usage.Used))
 		w.WriteGauge("node_available_bytes", "Bytes that the store can still write.", float64(usage.Available))
+		writeDiskTimes(w, s.disk.store.GetDiskTimes())
 		w.WriteGauge("node_lagging_allocations", "Allocations in which this node knows that it is behind.", float64(backlog.LaggingCount))
 		w.WriteGauge("node_joining_allocations", "Allocations on which this node may not vote yet.", float64(backlog.JoiningCount))
 		w.WriteGauge("node_missing_fragments", "Fragments that this node must rebuild.", float64(backlog.MissingFragmentCount))
@@ -37,4 +39,14 @@ func (s *server) WriteMetrics(w monitoring.Writer) {
 		w.WriteGauge("node_unrebuildable_files", "Files with fewer than 6 intact fragments, up to 100.",
 			float64(len(s.node.GetRepairer().GetUnrebuildableFiles())))
 	})
+}
+
+// writeDiskTimes takes the result of storage.Store.GetDiskTimes.
+func writeDiskTimes(w monitoring.Writer, devices []kv.DiskTimes) {
+	for index, times := range devices {
+		for priority, usedTime := range times {
+			w.WithLabel("device", []string{"main", "bulk"}[index]).WithLabel("priority", kv.Priority(priority).String()).
+				WriteDurationCounter("node_disk_seconds_total", "Time that a device has spent on fragments, by priority.", usedTime)
+		}
+	}
 }

@@ -110,7 +110,7 @@ func (d *directory) hasSegments() bool {
 }
 
 func (s *Store) addBulkDevice(d *directory) {
-	s.bulk = &device{directory: d, quota: s.options.Capacity, incomingBytes: &s.main.logBytes}
+	s.bulk = &device{directory: d, quota: s.options.Capacity, incomingBytes: &s.main.logBytes, queue: newDeviceQueue(bulkQueueLimits)}
 	s.main.quota, s.devices = 0, append(s.devices, s.bulk)
 }
 

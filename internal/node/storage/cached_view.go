@@ -29,6 +29,9 @@ func (v cachedView) ReadFragment(key []byte) ([]byte, error) {
 }
 func (v cachedView) NewSnapshot() kv.Snapshot { return v.newSnapshot(readCachedOnly) }
 
+// ReadFragments omits every key, because a run only saves seeks.
+func (cachedView) ReadFragments([][]byte, kv.Priority, int) map[string]kv.FragmentResult { return nil }
+
 func (v cachedView) NewIterator(lower, upper []byte) kv.Iterator {
 	return v.newIterator(lower, upper, readCachedOnly)
 }

@@ -85,7 +85,7 @@ func (s *Store) runRounds(rounds []round, getPolicy policySource) (err error) {
 	if s.bulkSerial.getValue() == firstSerial {
 		return nil
 	}
-	return s.advanceBulkSerial()
+	return s.bulk.queue.runOperation(kv.PriorityCompaction, s.advanceBulkSerial)
 }
 
 // restoreReserve creates the reserve file, except in a store that is smaller than the file. It removes one that exceeds Options.Capacity.
@@ -148,7 +148,8 @@ func (s *Store) removeDeadSegments(getPolicy policySource) (remaining []segmentU
 			continue
 		}
 		start := time.Now()
-		if err := s.segments.removeSegment(usage.segment); err != nil {
+		remove := func() error { return s.segments.removeSegment(usage.segment) }
+		if err := usage.device.queue.runOperation(kv.PriorityCompaction, remove); err != nil {
 			return nil, err
 		}
 		usage.device.forecast.recordProgress(-usage.size.Load(), -usage.size.Load())

@@ -40,6 +40,10 @@ type device struct {
 	// sharesFilesystem is set on a bulk device whose incoming bytes are on its filesystem already.
 	sharesFilesystem bool
 	forecast         forecast
+	queue            *deviceQueue
+	// openSegments has those with a descriptor, from the oldest. The segmentSet's mutex guards it.
+	// Each device has its own, because closing a file waits for its reads, which may hang.
+	openSegments []*segment
 }
 
 // getSpaceLevel is not low while compaction can free enough, because that level refuses saves and shortens the retention.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"reflect"
 	"runtime"
@@ -66,7 +67,7 @@ func writeDirect(file vfs.File, data []byte, offset int64) (length int, err erro
 	return length, err
 }
 
-// readDirect fills data past the page cache, and leaves file unusable for other reads. It returns errors.ErrUnsupported without direct I/O.
+// readDirect fills data past the page cache. Without direct I/O, it returns errors.ErrUnsupported, and only then file remains usable.
 func readDirect(file vfs.File, data []byte, offset int64) error {
 	buffer, err := acquireDirectBuffer()
 	if err != nil {
@@ -75,14 +76,17 @@ func readDirect(file vfs.File, data []byte, offset int64) error {
 	defer directBuffers.Put(buffer)
 	start := int(offset % directAlignment)
 	end := start + len(data)
-	_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	if err != nil || end > directBufferSize {
+	if end > directBufferSize {
+		return errors.ErrUnsupported
+	}
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
 		return errors.ErrUnsupported
 	}
 	alignedEnd := (end + directAlignment - 1) / directAlignment * directAlignment
 	length, err := file.ReadAt(buffer.data[:alignedEnd], offset-int64(start))
 	if errors.Is(err, unix.EINVAL) {
-		return errors.ErrUnsupported
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0)
+		return cmp.Or(err, errors.ErrUnsupported)
 	}
 	if length < end {
 		return err

@@ -1,8 +1,8 @@
 package storage
 
-import "errors"
+import "github.com/picoleta/ostraka/internal/base/kv"
 
-// ReadFragmentFromDisk implements kv.DirectReader.
+// ReadFragmentFromDisk implements kv.DirectReader, with kv.PriorityScrub.
 func (s *Store) ReadFragmentFromDisk(key []byte) ([]byte, error) {
 	if encoded := s.Get(key); encoded != nil {
 		fragment, isIntact := s.readDirectOrEvict(key, parseLocation(encoded))
@@ -24,16 +24,15 @@ func (s *Store) readDirectOrEvict(key []byte, source location) (fragment []byte,
 	if stored == nil {
 		return nil, false
 	}
-	// O_DIRECT applies to the open file, so the descriptor of the other readers cannot be shared.
-	file, err := s.directory.fs.Open(stored.getPath())
-	if err != nil {
-		return nil, false
+	err := stored.device.queue.runOperation(kv.PriorityScrub, func() error {
+		return stored.readFromDisk(fragment, source.address.getOffset())
+	})
+	if err == nil && s.options.VerifyFragment(key, fragment) {
+		return fragment, true
 	}
-	defer file.Close()
-	err = readDirect(file, fragment, source.address.getOffset())
-	isIntact = err == nil && s.options.VerifyFragment(key, fragment)
-	if !isIntact && !errors.Is(err, errors.ErrUnsupported) {
+	if file, err := stored.device.fs.Open(stored.getPath()); err == nil {
 		evictCachedPages(file)
+		_ = file.Close() // It was only read.
 	}
-	return fragment, isIntact
+	return nil, false
 }

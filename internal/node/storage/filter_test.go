@@ -57,3 +57,18 @@ func TestRebuiltFilterHasKeysOfConcurrentCheckpoints(t *testing.T) {
 		}
 	}
 }
+
+func TestIndexMemoryFollowsTheNode(t *testing.T) {
+	const minCacheShardSize, minEntrySize = 4 << 20, 10
+	small, large := newTestOptions(vfs.NewMem(), manualLimits), newTestOptions(vfs.NewMem(), manualLimits)
+	large.MemorySize = 64 << 30
+	require.InEpsilon(t, 17e6, small.getMaxFilteredEntries(), 0.01)
+	require.InEpsilon(t, 805e6, large.getMaxFilteredEntries(), 0.01)
+	require.EqualValues(t, minBlockCacheSize, openTestStore(t, small).index.options.CacheSize)
+	options := openTestStore(t, large).index.options
+	require.EqualValues(t, 2<<30, options.CacheSize)
+	// A filter that exceeds its shard of the cache is read again for each lookup.
+	for _, tableSize := range options.TargetFileSizes {
+		require.LessOrEqual(t, tableSize/minEntrySize*bloomBitsPerKey/8, int64(minCacheShardSize/2))
+	}
+}

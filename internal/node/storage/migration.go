@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A migration is a round that moves fragments from the main device to the bulk one. journal/two-devices.md has the reasons.
@@ -44,4 +47,38 @@ func (s *Store) planMigration(closed []segmentUsage) (planned round, movableByte
 		planned.victims = append(planned.victims, usage.segment)
 	}
 	return planned, movableBytes
+}
+
+// maxSortedCount bounds the memory of a migration of small fragments.
+const maxSortedCount = 1 << 17
+
+// checkedMove has the checksum of its fragment's bytes in the verified frame, because they are read a second time.
+type checkedMove struct {
+	move
+	checksum uint64
+}
+
+// copyInKeyOrder makes the fragments of a blob adjacent, and the blobs of an allocation. The log has those of all uploads interleaved.
+// A fragment whose second read fails stays, as in copyThroughIndex.
+func (r *relocation) copyInKeyOrder() error {
+	moves := r.unsorted
+	r.unsorted = nil
+	slices.SortFunc(moves, func(a, b checkedMove) int { return bytes.Compare(a.key, b.key) })
+	var fragment []byte
+	for _, copied := range moves {
+		fragment = slices.Grow(fragment[:0], int(copied.source.length))[:copied.source.length]
+		if _, err := r.store.segments.readAt(fragment, copied.source.address); err != nil || xxh3.Hash(fragment) != copied.checksum {
+			r.store.options.Logger.Warn("a fragment is not migrated, because its second read has failed or differs",
+				"address", copied.source.address.String(), "error", err)
+			continue
+		}
+		if err := r.packs[1].finishIfFull(); err != nil {
+			return err
+		}
+		r.packs[1].appendFragment(copied.move, fragment)
+		if err := r.paceWork(len(fragment)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -8,7 +8,7 @@
 // the large fragments of each closed log segment there.
 //
 // These invariants hold at every crash point:
-//   - A frame is written only after every earlier frame is synced.
+//   - A frame of the log is written only after every earlier frame is synced.
 //   - The index refers only to synced bytes.
 //   - A segment is removed only when the checkpoint has no fragment in it and replay starts after it.
 //

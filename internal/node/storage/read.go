@@ -95,8 +95,10 @@ func (s *Store) readFragment(key []byte, mode readMode) ([]byte, error) {
 			case cacheUnknown:
 			}
 		}
-		if _, err = s.segments.readAt(fragment, source.address); err == nil {
+		if err = s.segments.readInTurn(fragment, source.address, kv.PriorityForeground); err == nil {
 			return fragment, nil
+		} else if errors.Is(err, kv.ErrDeviceBusy) {
+			return nil, err
 		}
 		failedSource = source
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
@@ -38,20 +40,35 @@ type relocation struct {
 	// copiedBytes counts the fragments since the last countScannedBytes. They enter the forecast when their copies take space.
 	copiedBytes int
 	workStart   time.Time
+	// unsorted has the fragments of a migration that await their copy.
+	unsorted   []checkedMove
+	bulkReader sequentialReader
 }
 
 func (s *Store) relocateSegments(planned round, getPolicy policySource) error {
 	r := &relocation{round: planned, store: s, getPolicy: getPolicy, workStart: time.Now()}
+	r.bulkReader.priority = kv.PriorityCompaction
 	for _, d := range s.devices {
 		writer := segmentWriter{segments: s.segments, salt: s.salt}
 		r.packs = append(r.packs, &packWriter{store: s, device: d, source: r.victims[0].device, writer: &writer})
 	}
 	err := r.copyVictims()
+	if err == nil {
+		err = r.finishPacks()
+	}
+	for _, pack := range r.packs {
+		err = errors.Join(err, pack.writer.closeSegment())
+	}
+	return err
+}
+
+// finishPacks makes the copies of all fragments that were found so far their locations.
+func (r *relocation) finishPacks() error {
+	err := r.copyInKeyOrder()
 	for _, pack := range r.packs {
 		if err == nil {
 			err = pack.finishPack()
 		}
-		err = errors.Join(err, pack.writer.closeSegment())
 	}
 	return err
 }
@@ -72,7 +89,12 @@ func (r *relocation) copyVictims() error {
 
 // copySegment finds the live fragments of victim through its own records.
 func (r *relocation) copySegment(victim *segment) error {
-	reader := r.store.segments.newFrameReader(victim, 0, r.store.salt)
+	var reader *frameReader
+	if victim.device == r.store.main {
+		reader = r.store.segments.newFrameReader(victim, 0, r.store.salt)
+	} else {
+		reader = r.bulkReader.readFramesFrom(victim, 0, r.store.salt)
+	}
 	for {
 		err := reader.readFrame()
 		if err == nil {
@@ -102,10 +124,8 @@ func (r *relocation) copyThroughIndex(victim *segment, frameErr error) error {
 		logDamage()
 	}
 	// The scan must not find the fragments that have a copy already.
-	for _, pack := range r.packs {
-		if err := pack.finishPack(); err != nil {
-			return err
-		}
+	if err := r.finishPacks(); err != nil {
+		return err
 	}
 	for key, encoded := range kv.ScanRange(r.store, fragmentLowerBound, fragmentUpperBound) {
 		scannedBytes := len(key)
@@ -113,7 +133,8 @@ func (r *relocation) copyThroughIndex(victim *segment, frameErr error) error {
 			logDamage()
 			fragment := make([]byte, source.length)
 			scannedBytes += len(fragment)
-			if _, err := r.store.segments.readAt(fragment, source.address); err == nil && r.store.options.VerifyFragment(key, fragment) {
+			err := r.store.segments.readInTurn(fragment, source.address, kv.PriorityCompaction)
+			if err == nil && r.store.options.VerifyFragment(key, fragment) {
 				r.copyIfLive(key, fragment, source)
 			}
 		}
@@ -128,24 +149,44 @@ func (r *relocation) copyIfLive(key, value []byte, source location) {
 	if len(value) == 0 || !kv.IsFragmentKey(key) {
 		return
 	}
-	if generation, isCurrent := r.store.isCurrentLocation(key, source); isCurrent {
-		pack := r.packs[0]
-		if len(value) >= r.minBulkSize {
-			pack = r.packs[1]
-		}
-		r.copiedBytes += int(source.countLiveBytes(key))
-		pack.appendFragment(move{key: bytes.Clone(key), source: source, generation: generation}, value)
+	generation, isCurrent := r.store.isCurrentLocation(key, source)
+	if !isCurrent {
+		return
+	}
+	r.copiedBytes += int(source.countLiveBytes(key))
+	switch copied := (move{key: bytes.Clone(key), source: source, generation: generation}); {
+	case len(value) < r.minBulkSize:
+		r.packs[0].appendFragment(copied, value)
+	case r.victims[0].device == r.store.main:
+		r.unsorted = append(r.unsorted, checkedMove{copied, xxh3.Hash(value)})
+	default:
+		// The victim is sorted already, and reading it in any other order would seek.
+		r.packs[1].appendFragment(copied, value)
 	}
 }
 
-// countScannedBytes flushes and pauses after each packFrameSize bytes.
 func (r *relocation) countScannedBytes(count int) error {
-	r.scannedBytes += count
 	r.victims[0].device.forecast.recordProgress(int64(count-r.copiedBytes), 0)
 	r.copiedBytes = 0
+	if len(r.unsorted) >= maxSortedCount {
+		if err := r.copyInKeyOrder(); err != nil {
+			return err
+		}
+	}
+	return r.paceWork(count)
+}
+
+// paceWork flushes and pauses after each packFrameSize bytes.
+func (r *relocation) paceWork(byteCount int) error {
+	r.scannedBytes += byteCount
 	if r.scannedBytes < packFrameSize || (r.scannedBytes < maxPackFrameSize && r.store.getPauseFactor(r.getPolicy) == 0) {
 		return nil
 	}
+	share := minCompactionShare
+	if r.store.getPauseFactor(r.getPolicy) == 0 {
+		share = urgentCompactionShare
+	}
+	r.store.getLastDevice().queue.setShare(kv.PriorityCompaction, share)
 	if err := r.flushFrames(); err != nil {
 		return err
 	}

@@ -13,11 +13,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/base/resource"
 )
 
 const (
+	// maxOpenSegments applies to each device.
 	maxOpenSegments = 1024
+	maxDeviceCount  = 2
 	scanBufferSize  = 256 << 10
 )
 
@@ -52,9 +55,8 @@ func (s *segment) closeFile(remove bool) (err error) {
 type segmentSet struct {
 	main *device
 
-	mutex     sync.RWMutex
-	segments  map[segmentID]*segment
-	openOrder []*segment // oldest descriptor first
+	mutex    sync.RWMutex
+	segments map[segmentID]*segment
 }
 
 func (d *directory) getSegmentPath(id segmentID) string {
@@ -171,21 +173,50 @@ func (s *segmentSet) removeSegment(target *segment) error {
 	return nil
 }
 
-// readAt fills buffer from start. It fails with fs.ErrNotExist if the segment was removed.
-func (s *segmentSet) readAt(buffer []byte, start address) (int, error) {
+// readAt fills buffer from start, without a wait in the device's queue. It fails with fs.ErrNotExist if the segment was removed.
+func (s *segmentSet) readAt(buffer []byte, start address) (length int, err error) {
+	err = s.useFile(start, func(file vfs.File) (err error) {
+		length, err = readFileAt(file, buffer, start.getOffset())
+		return err
+	})
+	return length, err
+}
+
+// readInTurn is readAt through the device's queue, unless the page cache has the bytes.
+func (s *segmentSet) readInTurn(buffer []byte, start address, priority kv.Priority) error {
+	if s.readCachedAt(buffer, start) == cacheHit {
+		return nil
+	}
+	return s.useFileInTurn(start, priority, func(file vfs.File) error {
+		_, err := file.ReadAt(buffer, start.getOffset())
+		return err
+	})
+}
+
+// useFileInTurn is useFile as one operation of the device's queue, which thus also bounds the opens.
+func (s *segmentSet) useFileInTurn(start address, priority kv.Priority, use func(vfs.File) error) error {
+	source := s.getSegment(start.getSegment())
+	if source == nil {
+		return s.useFile(start, use)
+	}
+	return source.device.queue.runOperation(priority, func() error { return s.useFile(start, use) })
+}
+
+// useFile calls use with the open file of start's segment.
+func (s *segmentSet) useFile(start address, use func(vfs.File) error) error {
 	source := s.getSegment(start.getSegment())
 	for source != nil {
 		source.mutex.RLock()
 		if source.file != nil {
 			defer source.mutex.RUnlock()
-			return readFileAt(source.file, buffer, start.getOffset())
+			return use(source.file)
 		}
 		source.mutex.RUnlock()
 		if err := s.openSegment(source); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return 0, fmt.Errorf("read at %v: %w", start, fs.ErrNotExist)
+	return fmt.Errorf("read at %v: %w", start, fs.ErrNotExist)
 }
 
 // readCachedAt is readAt without a wait. Opening a file may read the disk, so a closed segment is a miss.
@@ -214,10 +245,11 @@ func readFileAt(file vfs.File, buffer []byte, offset int64) (int, error) {
 
 func (s *segmentSet) openSegment(target *segment) error {
 	s.mutex.Lock()
-	s.openOrder = append(s.openOrder, target)
+	d := target.device
+	d.openSegments = append(d.openSegments, target)
 	var evicted *segment
-	if len(s.openOrder) > min(maxOpenSegments, resource.ShareFileCache.CountDescriptors()) {
-		evicted, s.openOrder = s.openOrder[0], s.openOrder[1:]
+	if len(d.openSegments) > min(maxOpenSegments, resource.ShareFileCache.CountDescriptors()/maxDeviceCount) {
+		evicted, d.openSegments = d.openSegments[0], d.openSegments[1:]
 	}
 	s.mutex.Unlock()
 	if evicted != nil {
@@ -232,7 +264,12 @@ func (s *segmentSet) openSegment(target *segment) error {
 	if target.file != nil {
 		return nil
 	}
-	file, err := target.device.fs.Open(target.getPath())
+	var options []vfs.OpenOption
+	if d != s.main {
+		// A request names all fragments that it needs, so the kernel's readahead would only take disk time.
+		options = append(options, vfs.RandomReadsOption)
+	}
+	file, err := d.fs.Open(target.getPath(), options...)
 	target.hasOpenFailed.Store(err != nil)
 	if err == nil {
 		target.file = file

@@ -162,7 +162,11 @@ func (s *Store) fitLimitsToReserve() {
 // getSegmentSize returns the size after which a segment is closed.
 func (s *Store) getSegmentSize() int64 {
 	size := max(s.getUsedBytes()/segmentGrowthDivisor, s.options.limits.minSegmentSize)
-	return min(size, maxSegmentSize, s.getSmallestReserveSize()/segmentsPerReserve)
+	return min(size, s.getMaxSegmentSize())
+}
+
+func (s *Store) getMaxSegmentSize() int64 {
+	return min(maxSegmentSize, s.getSmallestReserveSize()/segmentsPerReserve)
 }
 
 // releaseReserve reports whether it removed the reserve file.

@@ -93,7 +93,7 @@ func lockStore(path string, options Options) (*Store, error) {
 		cache:     make(entryCache, options.limits.cacheSlotCount),
 		closing:   make(chan struct{}),
 	}
-	s.main = &device{directory: d, quota: options.Capacity, incomingBytes: &s.space.memtableBytes}
+	s.main = &device{directory: d, quota: options.Capacity, incomingBytes: &s.space.memtableBytes, queue: newDeviceQueue(mainQueueLimits)}
 	s.devices = []*device{s.main}
 	s.memtableFrozen.L, s.logStall.store, s.indexStall.store = &s.mutex, s, s
 	return s, nil

@@ -2,6 +2,7 @@ package monitoring
 
 import (
 	"maps"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -42,6 +43,11 @@ func (w Writer) WriteFlag(name, help string, isSet bool) {
 // WriteCounter writes a total since the start of the process.
 func (w Writer) WriteCounter(name, help string, count uint64) {
 	w.output <- prometheus.MustNewConstMetric(w.describeMetric(name, help), prometheus.CounterValue, float64(count))
+}
+
+// WriteDurationCounter writes a total time, in seconds.
+func (w Writer) WriteDurationCounter(name, help string, total time.Duration) {
+	w.output <- prometheus.MustNewConstMetric(w.describeMetric(name, help), prometheus.CounterValue, total.Seconds())
 }
 
 // WriteHistogram writes histogram in seconds.

@@ -1,0 +1,60 @@
+package kv
+
+import "time"
+
+// Priority orders the operations that wait for a device. The log and the index never wait, because every request depends on them.
+type Priority uint8
+
+// The priorities, from the highest. PriorityCompaction includes the migration to the bulk device.
+const (
+	PriorityForeground Priority = iota
+	PriorityRepair
+	PriorityCompaction
+	PriorityScrub
+	PriorityCount
+)
+
+func (p Priority) String() string {
+	return [...]string{"foreground", "repair", "compaction", "scrub"}[p]
+}
+
+// DiskTimes has the time for which each priority has occupied a device.
+type DiskTimes [PriorityCount]time.Duration
+
+// FragmentResult is the result of Store.ReadFragment.
+type FragmentResult struct {
+	Fragment []byte
+	Err      error
+}
+
+// RunReader is a Store that reads adjacent fragments with one seek.
+type RunReader interface {
+	// ReadFragments reads in the order of the disk, and returns the results by key. It omits the keys beyond byteLimit, and may omit others.
+	ReadFragments(keys [][]byte, priority Priority, byteLimit int) map[string]FragmentResult
+}
+
+// PreloadFragments returns a view of store whose first ReadFragment of each of keys needs no further wait, as far as they fit in byteLimit.
+// The view is not safe for concurrent use.
+func PreloadFragments(store Store, keys [][]byte, priority Priority, byteLimit int) Store {
+	if reader, readsRuns := store.(RunReader); readsRuns {
+		if results := reader.ReadFragments(keys, priority, byteLimit); len(results) > 0 {
+			return preloadedView{store, results}
+		}
+	}
+	return store
+}
+
+type preloadedView struct {
+	Store
+	results map[string]FragmentResult
+}
+
+// ReadFragment returns each result once, because the caller then owns the fragment.
+func (v preloadedView) ReadFragment(key []byte) ([]byte, error) {
+	result, isPreloaded := v.results[string(key)]
+	if !isPreloaded {
+		return v.Store.ReadFragment(key)
+	}
+	delete(v.results, string(key))
+	return result.Fragment, result.Err
+}

@@ -1,0 +1,31 @@
+# The memory of a large index
+
+Status: adopted
+
+## Problem
+
+A node with 11 TB has 66 million files at a mean of 1 MB, and ten times as many at 100 kB. Release 0.2.0 had a block cache of 96 MiB, and dropped its key filter above 16 million entries, whatever the machine.
+With 100 million fragment keys and 4 cores, a lookup read 25 times more from the index's files than with 8 cores.
+
+Pebble gives its cache four shards for each core, unless they would be below 4 MiB, and then four in all. So 4 cores had shards of 6 MiB, and 8 cores had 24 MiB.
+Tables doubled in size with each level, and a table's filter is one block. A filter of several MiB did not stay in its shard, and each lookup read it again.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fewer shards | Pebble exports no constructor with a shard count. Choosing a size that triggers its rule of four would depend on a heuristic. |
+| Only a larger cache | A machine with many cores and little memory still gets shards of 4 MiB. |
+| A cache that grows with the index, through `Cache.Reserve` | A reservation shrinks every shard, so small stores would get the fault. |
+| **Tables of at most 16 MiB** | A filter has about 1 MiB in any configuration. An index of 143 GB has 9,000 tables, so the limit of open tables rose from 1,000 to 16,384, within the share of descriptors. |
+| **A cache and a key filter of up to 1/32 of the memory each** | Keeps the filters and index blocks of a large store in memory. Both grow on demand. Twelve nodes that each assume the whole machine stay below its memory; `--memory` or a cgroup gives the true share. |
+
+The filter's rebuild scans the whole index, and ran on the compactor's goroutine. With a larger limit it would have held up migrations for minutes, so it has its own.
+
+## Measurements
+
+Random lookups of present keys with `GOMAXPROCS=4`, after ingesting fragment keys as checkpoints do. Cells have the bytes that a lookup read from the index's files.
+
+| Store | 7 million keys | 39 million | 101 million |
+|---|---|---|---|
+| Small tables alone, with a cache of 96 MiB | 2,504 | 2,698 | 15,985 |
