@@ -6,9 +6,9 @@ The fault test and fsx have one process for each file, and no cached name. They 
 
 ## Design
 
-`TestPrivilegedSetups/Model` runs six processes, of two users on two mounts, one call at a time. A seed interleaves their reads, copies by `sendfile`, listings, saves in place and by one or two renames, appends, mappings, locks,
+`TestPrivilegedSetups/Model` runs six processes with two threads each, of two users on two mounts, one call at a time. A seed interleaves their reads, copies by `sendfile`, listings, saves in place and by one or two renames, appends, mappings, locks,
 removals, and renames of files and directories, with refused saves, evicted names and killed mounts. The model says whether each change must succeed or must conflict. After each step, the stored files must equal the model's,
-and a conflict must have left one copy with the refused content. CI runs 4 seeds of 300 steps, about 900 calls each. `OSTRAKA_MOUNT_SEEDS` sets the number of seeds.
+and a conflict must have left one copy with the refused content. CI runs 4 seeds of 400 steps, about 1,450 calls each. `OSTRAKA_MOUNT_SEEDS` sets the number of seeds.
 
 ## Making it deterministic
 
@@ -39,6 +39,23 @@ Each row was run once, with the default seeds.
 | A failed save drops bytes | A temporary file whose save has failed is not renamed | 4 |
 | An append is a rewrite | An append moves to the current end of its file | 3 |
 | | A read publishes the appends that it covers | 2 |
+
+## Threads
+
+The first version gave each process one task at a time, and so passed beside [an unlock that published unrelated files](bugs/mount-unlock-publishes-unrelated-file.md) and [three bugs of the bases](bugs/mount-threads-confuse-bases.md).
+Each process now has two threads, which share its bases and run any steps. Four further steps make them meet: one thread holds up to three locks while the other saves; both save a document with a backup, in a random order of their calls;
+one reads an earlier descriptor after the other has reloaded; and one saves while the other is between the deletion and the rename of its own save. The calls still run one at a time, so an open that races with a rename is two calls, by `O_PATH`.
+
+Its first 12 seeds found two more bugs: [a short copy](bugs/mount-copy-ends-at-size-of-branch.md), and an editor that could not save again after a real conflict.
+
+| Undone rule | Failed, of 4 seeds |
+|---|---|
+| An unlock saves only the files that it guards | 4 |
+| A process has a pending move for each path | 4 |
+| A read counts for the name that was opened | 4 |
+| A late read does not lower a base | 3 |
+| A process has a deletion for each path | 4 |
+| An outdated source is reported before the target | 1 |
 
 ## Not covered
 

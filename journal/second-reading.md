@@ -116,7 +116,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A position counts from a log's earlier end | [The reply to a write has only a length](bugs/locked-append-counts-from-earlier-end.md) | Sound, after a real attempt, which missed a log that was opened again |
 | Another descriptor misses a mapped write | [The kernel reports no store to a mapping](bugs/open-other-descriptor-misses-mapped-write.md) | Sound, after a real attempt, which repaired one case in four |
 | A mount may not trace its caller | [Only `/proc` names the call](bugs/open-mount-untraced-call-is-misjudged.md) | Sound, after a real attempt that narrowed it |
-| An unlock publishes an unrelated file | [A lock file and its data make the same calls](bugs/open-mount-unlock-publishes-unrelated-file.md) | Sound, after a partial fix |
+| An unlock publishes an unrelated file | [A lock file and its data make the same calls](bugs/mount-unlock-publishes-unrelated-file.md) | Sound, after a partial fix |
 | Cached pages outlast a lock on a replaced file | [Only failing the lock would prevent it](bugs/mount-broken-lock-reads-later-version.md) | Sound since two attempts. `ESTALE` for the other process's reads killed it with `SIGBUS`, and dropping its pages left a race |
 | `watch --since VERSION` after a recreation | [The new allocation's consumer sends the same request](bugs/open-snapshot-watch-resumes-in-another-allocation.md) | Sound for every refusal: the entry shows that each breaks a released promise, even if it is limited to ambiguous versions. A history that starts above its predecessor's needs a format of its own, and was not built |
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |

@@ -19,11 +19,33 @@ type baseHolder struct {
 	session      process
 	// minVersion is at most the lowest version of the allocation at which one of its bases was current.
 	minVersion uint64
-	// movedSource and movedTarget are the paths of its last rename of a file that was not temporary.
-	movedSource, movedTarget string
-	// deletedPath is that of its last deletion, which has removed deleted.
-	deletedPath string
-	deleted     *entry
+	// deletions are its last ones of files that it has not seen, in their order.
+	deletions []deletion
+}
+
+// maxDeletionCount bounds baseHolder.deletions. It is the number that other threads may make between the two calls of one save.
+const maxDeletionCount = 1024
+
+// deletion may turn out to be the first step of a save, because some libraries delete the target of a rename first.
+type deletion struct {
+	key     pathKey
+	deleted *entry
+}
+
+// recordDeletion takes nil if no rename to key can conflict with an earlier deletion.
+func (h *baseHolder) recordDeletion(key pathKey, deleted *entry) {
+	h.deletions = slices.DeleteFunc(h.deletions, func(earlier deletion) bool { return earlier.key == key })
+	if deleted != nil {
+		h.deletions = append(h.deletions[max(len(h.deletions)+1-maxDeletionCount, 0):], deletion{key, deleted})
+	}
+}
+
+// findDeletion returns nil if recordDeletion has none for key.
+func (h *baseHolder) findDeletion(key pathKey) *entry {
+	if index := slices.IndexFunc(h.deletions, func(found deletion) bool { return found.key == key }); index >= 0 {
+		return h.deletions[index].deleted
+	}
+	return nil
 }
 
 func makeBaseHolder(p process, relatives []relative) *baseHolder {

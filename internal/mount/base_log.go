@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -249,9 +250,22 @@ func (h *logHeader) Code(c *codec.Codec) {
 
 // Code implements codec.Value.
 func (r *pathRecord) Code(c *codec.Codec) {
-	c.String(&r.key.directory)
-	c.Fixed64(&r.key.nameHash)
+	codePathKey(&r.key, c)
 	codec.Slice(c, &r.bases, codeBase)
+	// The records of release 0.2.0 end here.
+	if c.HasTrailingFields(slices.ContainsFunc(r.bases, func(b base) bool { return b.move != nil })) {
+		for i := range r.bases {
+			codec.Optional(c, &r.bases[i].move, func(m *move, c *codec.Codec) {
+				codePathKey(&m.source, c)
+				c.Bool(&m.mayBeTemporary)
+			})
+		}
+	}
+}
+
+func codePathKey(key *pathKey, c *codec.Codec) {
+	c.String(&key.directory)
+	c.Fixed64(&key.nameHash)
 }
 
 func codeBase(b *base, c *codec.Codec) {

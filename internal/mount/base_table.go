@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxBaseCount bounds a baseTable to about 120 MiB.
+	// maxBaseCount bounds a baseTable to about 140 MiB.
 	maxBaseCount = 1_000_000
 	// anyUserID is no user's ID.
 	anyUserID = math.MaxUint32
@@ -27,6 +27,8 @@ type baseTable struct {
 	// directories maps a directory, and the hash of a name, to bases in the order of their last change of version.
 	directories map[string]map[uint64][]base
 	holders     map[process]*baseHolder
+	// moveTargets indexes the bases that have a move.
+	moveTargets map[moveKey]pathKey
 	// evictedVersions has the minVersion of each process and session whose bases were evicted.
 	evictedVersions map[evictedKey]uint64
 	// The table is swept once it has sweptCount bases and holders.
@@ -43,6 +45,11 @@ type pathKey struct {
 	nameHash  uint64
 }
 
+type moveKey struct {
+	holder *baseHolder
+	source pathKey
+}
+
 type evictedKey struct {
 	process   process
 	isSession bool
@@ -52,6 +59,7 @@ func makeBaseTable(threads *threadTable) baseTable {
 	return baseTable{
 		directories: map[string]map[uint64][]base{}, holders: map[process]*baseHolder{}, evictedVersions: map[evictedKey]uint64{},
 		maxCount: maxBaseCount, sweptCount: minSweptCount, threads: threads, hiddenLocks: map[*ownedLock]uint32{},
+		moveTargets: map[moveKey]pathKey{},
 	}
 }
 
@@ -119,6 +127,16 @@ func (t *baseTable) setBases(key pathKey, bases []base) {
 	if names == nil {
 		names = map[uint64][]base{}
 		t.directories[strings.Clone(key.directory)] = names
+	}
+	for _, b := range names[key.nameHash] {
+		if b.move != nil && t.moveTargets[moveKey{b.holder, b.move.source}] == key {
+			delete(t.moveTargets, moveKey{b.holder, b.move.source})
+		}
+	}
+	for _, b := range bases {
+		if b.move != nil {
+			t.moveTargets[moveKey{b.holder, b.move.source}] = key
+		}
 	}
 	t.baseCount += len(bases) - len(names[key.nameHash])
 	if names[key.nameHash] = bases; len(bases) == 0 {
@@ -224,7 +242,7 @@ func (t *baseTable) evictHolders(counts map[*baseHolder]int, excessCount int) {
 		}
 	}
 	t.filterBases(func(bases []base) []base {
-		return slices.DeleteFunc(bases, func(b base) bool {
+		return slices.DeleteFunc(slices.Clone(bases), func(b base) bool {
 			if isEvicted[b.holder] && !b.isHint {
 				t.recordEviction(evictedKey{process: b.holder.process}, b.holder.minVersion)
 				if b.scope != emptyScope {

@@ -5,6 +5,7 @@ package mount
 import (
 	"math"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -20,6 +21,10 @@ type base struct {
 	stamp  stamp
 	// origin, unless nil, is the open with which holder began to write a path that it had not read, as it does for a temporary file.
 	origin *creation
+	// move, unless nil, is the rename with which holder has put the file here. It has neither read it here, nor replaced it at its source.
+	move *move
+	// version is one of the allocation at which the path had stamp, or 0. It is not logged, because no handle outlives a mount.
+	version uint64
 	// extendedVersion, unless 0, is the history.File.Version from which only appends of the same user have led to stamp.
 	extendedVersion uint64
 	// scope selects the processes that inherit the base. A value above 0 limits them to the descendants of holder.lineage[scope-1].
@@ -38,6 +43,13 @@ type base struct {
 	isSaver bool
 	// isRedirected means that holder has made that save as a shell does for a command's output. A shell reads through its children.
 	isRedirected bool
+}
+
+// move is a rename that made a backup, if its process replaces source next.
+type move struct {
+	source pathKey
+	// mayBeTemporary means that the process has written source without a read. It may create that name again for each save.
+	mayBeTemporary bool
 }
 
 const emptyScope, sessionScope = 0, -1
@@ -179,7 +191,8 @@ func (t *baseTable) recordRead(path string, p process, seen *entry) {
 			}
 		}
 		own := findBaseOf(bases, reader)
-		if t.resistsRead(own) && own.stamp != seen.stamp {
+		// The first read through a descriptor may come after the process has read or saved a later version.
+		if own != nil && own.stamp != seen.stamp && (t.resistsRead(own) || !own.isHint && own.version > seen.version) {
 			return bases
 		}
 		if own == nil || own.stamp != seen.stamp {
@@ -187,8 +200,16 @@ func (t *baseTable) recordRead(path string, p process, seen *entry) {
 			*own = base{holder: reader, stamp: seen.stamp}
 		}
 		own.scope, own.removal, own.isHint, own.hasRead, own.lockEpoch = scope, notRemoved, false, true, t.lockEpoch
+		own.move, own.version = nil, max(own.version, seen.version)
 		return bases
 	})
+}
+
+// recordIndirectRead follows a read of path through a handle that was opened under another name. It only advances a base.
+func (t *baseTable) recordIndirectRead(path string, p process, seen *entry) {
+	if own := t.findOwnBase(path, p); own != (stamp{}) && own != seen.stamp {
+		t.recordRead(path, p, seen)
+	}
 }
 
 // recordChange follows the creation of stored, or a first unsaved change of it, through a handle from opened.
@@ -321,37 +342,41 @@ func (t *baseTable) recordReplacement(path string, p process, replaced stamp, sa
 			isCurrent := b.stamp == replaced || replaced.contentVersion == 0 && b.removal >= removedSameVersion
 			b.isSaver, b.failure, b.extendedVersion = b == own, 0, 0
 			if b == own || isCurrent && b.holder.userID == p.userID {
-				b.stamp, b.scope, b.removal, b.lockEpoch = saved.stamp, emptyScope, notRemoved, t.lockEpoch
+				b.stamp, b.version, b.scope, b.removal, b.lockEpoch = saved.stamp, saved.version, emptyScope, notRemoved, t.lockEpoch
 			} else if b.origin = nil; b.stamp == previous && b.isInheritedBy(saver) {
 				b.scope = emptyScope
 			}
 		}
-		own.isRedirected = false
+		own.isRedirected, own.move = false, nil
 		finish(own)
 		return bases
 	})
-	// The file that the process has moved away was a backup, which other machines replace in their own saves.
-	if saver.movedSource == path {
-		t.updateBases(saver.movedTarget, func(bases []base) []base {
-			if own := findBaseOf(bases, saver); own != nil && !own.hasRead {
-				own.isHint = true
+	t.recordBackup(path, saver, false)
+}
+
+// recordBackup follows a replacement of path. If saver has moved the file away before, that was a backup, which other machines replace
+// in their own saves.
+func (t *baseTable) recordBackup(path string, saver *baseHolder, isByRename bool) {
+	if target, isMoved := t.moveTargets[moveKey{saver, makePathKey(path)}]; isMoved {
+		t.updateKey(target, func(bases []base) []base {
+			if own := findBaseOf(bases, saver); isByRename || !own.move.mayBeTemporary {
+				own.isHint, own.move = true, nil
 			}
 			return bases
 		})
-		saver.movedSource, saver.movedTarget = "", ""
 	}
 }
 
 // recordAppend advances only the bases that were current, because an append succeeds without its process having seen the file.
-func (t *baseTable) recordAppend(path string, p process, previous *entry, saved stamp) {
+func (t *baseTable) recordAppend(path string, p process, previous, saved *entry) {
 	saver := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		extendedVersion := findExtendedVersion(bases, p.userID, previous)
 		for i := range bases {
 			if b := &bases[i]; b.holder.userID == p.userID && b.stamp == previous.stamp {
-				b.stamp, b.failure, b.extendedVersion = saved, 0, extendedVersion
+				b.stamp, b.version, b.failure, b.extendedVersion = saved.stamp, saved.version, 0, extendedVersion
 			} else if b.holder == saver && b.isHint {
-				b.stamp, b.failure, b.extendedVersion, b.isSaver = saved, 0, extendedVersion, false
+				b.stamp, b.failure, b.extendedVersion, b.isSaver = saved.stamp, 0, extendedVersion, false
 			}
 		}
 		return bases
@@ -378,10 +403,12 @@ func (t *baseTable) recordRename(sourcePath, targetPath string, p process, repla
 	}
 	isSeen := isTemporary || t.findOwnBase(sourcePath, p) == moved.stamp
 	t.recordRemoval(sourcePath, p, moved.stamp)
-	t.recordReplacement(targetPath, p, replaced, moved, func(own *base) { own.isHint, own.origin = own.isHint && !isSeen, origin })
-	if renamer := t.getHolder(p); !isTemporary {
-		renamer.movedSource, renamer.movedTarget = sourcePath, targetPath
-	}
+	t.recordReplacement(targetPath, p, replaced, moved, func(own *base) {
+		if own.isHint, own.origin = own.isHint && !isSeen, origin; !own.hasRead && !own.isHint {
+			own.move = &move{makePathKey(sourcePath), isTemporary}
+		}
+	})
+	t.recordBackup(targetPath, t.getHolder(p), true)
 }
 
 // recordConflict follows a refused change of path by p. Its own base stays, but a later command may repeat the change.
@@ -482,6 +509,10 @@ func (t *baseTable) renamePrefix(source, target string, p process) (hasUnknownVe
 		key.directory = target + key.directory[len(source):]
 		t.updateKey(key, func(existing []base) []base {
 			for _, moved := range bases {
+				if moved.move != nil && strings.HasPrefix(moved.move.source.directory, source) {
+					moved.move = new(*moved.move)
+					moved.move.source.directory = target + moved.move.source.directory[len(source):]
+				}
 				if moved.removal == notRemoved || findBaseOf(existing, moved.holder) == nil {
 					*takeBaseOf(&existing, moved.holder) = moved
 				}
@@ -489,7 +520,8 @@ func (t *baseTable) renamePrefix(source, target string, p process) (hasUnknownVe
 			return existing
 		})
 		for i := range bases {
-			if b := &bases[i]; b.holder.userID == p.userID && b.removal == notRemoved {
+			b := &bases[i]
+			if b.move = nil; b.holder.userID == p.userID && b.removal == notRemoved {
 				b.removal = removedLaterVersion
 			}
 		}

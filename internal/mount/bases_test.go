@@ -99,6 +99,7 @@ func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
 		restored.log.closeFile()
 		require.Zero(t, restored.findOwnBase("last", editor))
 		if length == len(records)-1 {
+			table.getBases("loaded")[0].version = 0 // It is not logged.
 			require.Equal(t, table.getBases("loaded"), restored.getBases("loaded"))
 			require.Equal(t, table.getBases("temporary"), restored.getBases("temporary"))
 		}

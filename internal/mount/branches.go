@@ -116,6 +116,8 @@ func (f *fileSystem) addBranch(trunk *node, handles []*fileHandle) *node {
 	branch := f.addNode(trunk.volume, nil, "", trunk.entry)
 	branch.parent, branch.name, branch.creation, branch.failure = trunk.parent, trunk.name, trunk.creation, trunk.failure
 	branch.trunk, branch.handles, trunk.branches = trunk, handles, append(trunk.branches, branch)
+	// The kernel takes the size of its one inode from the writes to either node.
+	trunk.hasAdoptedVersion, trunk.hasOutdatedSize, trunk.shownSize = true, true, unknownSize
 	for _, h := range handles {
 		h.node = branch
 	}

@@ -230,7 +230,7 @@ func (f *fileSystem) endSavedEdit(n *node, previous *entry) {
 	e := n.edit
 	if n.edit = nil; e.isAppend {
 		n.entry.appendBase = previous.appendBase
-		n.volume.bases.recordAppend(n.getPath(), e.saver, previous, n.entry.stamp)
+		n.volume.bases.recordAppend(n.getPath(), e.saver, previous, &n.entry)
 	} else {
 		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, &n.entry)
 		if e.isRedirected {

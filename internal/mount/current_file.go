@@ -15,6 +15,12 @@ type reopening struct {
 	refusedID, lookedUpID uint64
 }
 
+// resolvedName is the result of a lookup.
+type resolvedName struct {
+	nodeID, parentID uint64
+	name             string
+}
+
 // recordLookup takes 0 for a failed lookup, which ends the repetition.
 func (r *reopening) recordLookup(nodeID uint64) {
 	if nodeID == 0 {
@@ -30,9 +36,11 @@ func (f *fileSystem) expectReopening(threadID uint32, refused *node) {
 	f.threads.updateThread(threadID, func(sender *thread) { sender.reopening = reopening{refusedID: refused.id} })
 }
 
-func (f *fileSystem) takeReopening(threadID uint32) (taken reopening) {
-	f.threads.updateThread(threadID, func(sender *thread) { taken, sender.reopening = sender.reopening, reopening{} })
-	return taken
+func (f *fileSystem) takeReopening(threadID uint32) (taken reopening, lastLookup resolvedName) {
+	f.threads.updateThread(threadID, func(sender *thread) {
+		taken, lastLookup, sender.reopening = sender.reopening, sender.lastLookup, reopening{}
+	})
+	return taken, lastLookup
 }
 
 // useCurrentFile calls use, with the mutex held, if n has the version that its name had at some time during the caller's system call.

@@ -56,6 +56,8 @@ type edit struct {
 	isOnlyCreation bool
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated bool
+	// isShortened means that a change has lowered the size. Only the mutex guards it.
+	isShortened bool
 	// isPartial means that the draft has lost its unchanged ranges, so it can only be a conflict copy.
 	isPartial bool
 	// isRedirected means that the handle of the last change is used as a shell's redirection is. Only the mutex guards it.
@@ -155,7 +157,7 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 		isTruncated := isOverwrite && h.hasPendingTruncation && (previous != nil || h.isSuperseded)
 		if isTruncated {
 			n.edit.draft.Truncate(0)
-			n.edit.size = 0
+			n.edit.size, n.edit.isShortened = 0, true
 		}
 		// A change that is based on another user's unsaved bytes does not fit the stored version.
 		n.edit.isOutdated = previous != nil && h.readEdit == previous
@@ -204,6 +206,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	e.isShortened = e.isShortened || e.draft.GetSize() < e.size
 	e.size, e.modTime, e.saver, e.hasFailed, h.hasWritten = e.draft.GetSize(), time.Now(), h.opener, false, true
 	if change.writer != nil {
 		e.writers[change.writer.id] = true

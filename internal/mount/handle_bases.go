@@ -23,6 +23,8 @@ type handleBase struct {
 	isUnread bool
 	// hasRead means that the handle counts as having read a stored version.
 	hasRead bool
+	// hasEarlierName means that the file was renamed after the open had resolved its name.
+	hasEarlierName bool
 	// hasUnusedBase means that the opener has its base from this open alone, and cannot have read or changed the file since.
 	hasUnusedBase bool
 	// isSuperseded means that another user of the mount has saved the file since base.
@@ -70,9 +72,28 @@ func (h *fileHandle) recordReadAccess() {
 func (h *fileHandle) recordRead() {
 	n := h.node
 	h.base, h.isUnread, h.isSuperseded, h.hasPendingTruncation = n.entry.stamp, false, false, false
-	h.hasRead = true
-	n.volume.bases.recordRead(n.getPath(), h.opener, &n.entry)
+	if h.hasRead = true; h.hasEarlierName {
+		n.volume.bases.recordIndirectRead(n.getPath(), h.opener, &n.entry)
+	} else {
+		n.volume.bases.recordRead(n.getPath(), h.opener, &n.entry)
+	}
 }
+
+// recordRename follows this mount's rename of the file n. The caller holds the mutex.
+func (n *node) recordRename() {
+	// Nobody races to read a temporary file, and the repetition of an open would slow down the next read of each save by rename.
+	if n.creation == nil || n.hasHadReader {
+		n.renamedAt, n.hasUnresolvedName = time.Now(), true
+	}
+	for _, h := range n.handles {
+		h.hasEarlierName = !h.opener.isHidden()
+	}
+	n.creation = nil
+}
+
+// isRenameRecent reports whether an open of n without a lookup of its present name may be for either name: it may have resolved
+// the earlier one, and the kernel's cache of that moves to the present one. The caller holds the mutex.
+func (n *node) isRenameRecent() bool { return time.Since(n.renamedAt) < 2*cacheTimeout }
 
 // recordPageRead follows a read request through reader. Its pages serve all handles of the node, and the mount does not learn which.
 // So it counts for those of the same process, and for those that were opened or locked only to read.

@@ -8,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -52,8 +50,6 @@ type ownedLock struct {
 	isLost bool
 	// wasExclusive means that the owner has asked for an exclusive range.
 	wasExclusive bool
-	// mayGuardAnyFile means that such a range has included the first byte, as that of a lock file does. A database locks later ones.
-	mayGuardAnyFile bool
 	// useCount is the number of requests in progress.
 	useCount int
 	// isReleased is nil unless a release is in progress. It is closed at the end of the last one that has begun.
@@ -100,7 +96,6 @@ func (f *fileSystem) beginLockUse(ctx context.Context, n *node, in *fuse.LkIn) (
 				holder.inode = n.getInode()
 				l.handle, l.holder = h, holder
 				l.wasExclusive = l.wasExclusive || in.Lk.Typ == syscall.F_WRLCK
-				l.mayGuardAnyFile = l.mayGuardAnyFile || in.Lk.Typ == syscall.F_WRLCK && in.Lk.Start == 0
 				l.useCount++
 			}
 		})
@@ -282,14 +277,6 @@ func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history
 	})
 }
 
-// mayGuard reports whether the next holder of l may depend on the edit of other. A journal or an index is named after its database.
-// Appends are complete at any time. The caller holds the mutex.
-func (l *ownedLock) mayGuard(other *node) bool {
-	name := l.handle.node.name
-	isAppend := other.edit != nil && other.edit.isAppend
-	return l.mayGuardAnyFile || isAppend || strings.HasPrefix(other.name, strings.TrimSuffix(name, path.Ext(name)))
-}
-
 // findEarlierConflict returns errConflict if a save has put the writes of the holder of l to n into a conflict copy.
 // That may have been the unlock of another process, which shares the edit. The caller holds the mutex.
 func (l *ownedLock) findEarlierConflict(n *node) error {
@@ -312,7 +299,7 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 				others = append(others, h.node)
 			}
 		}
-		locked = f.listLockedNodes(n, l)
+		locked = slices.DeleteFunc(f.listLockedNodes(n, l), l.isOnlyReaderOf)
 	})
 	others = slices.DeleteFunc(others, func(other *node) bool { return slices.Contains(locked, other) })
 	var hasFailedJournal bool

@@ -27,6 +27,7 @@ const maxNameLength = 255
 // Lookup lets the kernel cache only the names of directories. It reads no content, because the kernel holds the directory's lock.
 func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	defer f.threads.updateThread(header.Pid, func(sender *thread) {
+		sender.lastLookup = resolvedName{out.NodeId, header.NodeId, name}
 		sender.reopening.recordLookup(out.NodeId)
 		sender.repeatedStat.recordLookup(out.NodeId)
 	})
@@ -112,7 +113,7 @@ func (f *fileSystem) lookUpLocally(parent *node, name string, out *fuse.EntryOut
 // fillEntry gives the kernel one more reference to n. The caller holds the mutex.
 func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 	n.lookupCount++
-	out.NodeId = n.id
+	out.NodeId, n.hasUnresolvedName = n.id, false
 	if n.isSubdirectory() && n.substituteID == 0 {
 		n.volume.inodeOwnerIDs[n.entry.fileID] = n.id
 	}

@@ -261,15 +261,15 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 			m.AddCondition(base.makeCondition(path))
 			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})
 		}, func(result *history.Result) {
-			deleter, deleted := v.bases.getHolder(sender), n.entry
-			deleted.content, deleted.version = nil, result.Version-1
-			deleter.deletedPath, deleter.deleted = path, &deleted
+			deleted := new(n.entry)
+			deleted.content, deleted.attributes, deleted.version = nil, nil, result.Version-1
 			// A process that has seen the file deletes it knowingly, and its user's own change is no overlap.
 			isOwn := v.bases.isSavedByUser(path, sender.userID, n.entry.stamp) ||
 				findExtendedVersion(v.bases.getBases(path), sender.userID, &n.entry) != n.entry.fileVersion
 			if isOwn || v.bases.findBase(path, sender, &n.entry) != (stamp{}) || sender.isHidden() {
-				deleter.deletedPath = ""
+				deleted = nil
 			}
+			v.bases.getHolder(sender).recordDeletion(makePathKey(path), deleted)
 			v.bases.recordRemoval(path, sender, n.entry.stamp)
 			n.markRemoved(result)
 		})

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// unknownSize is no file's size.
+const unknownSize = -1
+
 // node is one inode of the kernel.
 type node struct {
 	id uint64
@@ -37,6 +40,11 @@ type node struct {
 	unsharedChanges []*modification
 	// cachedAt is when the kernel was last permitted to use the file's name without a lookup, or zero after a later lookup.
 	cachedAt time.Time
+	// renamedAt is this mount's last rename of the file. hasUnresolvedName means that no lookup or listing has found it since.
+	renamedAt         time.Time
+	hasUnresolvedName bool
+	// hasHadReader means that the file was opened for reading, other than by its creation.
+	hasHadReader bool
 	// detachedFiles has the files that have lost their name in the directory while they were open.
 	detachedFiles []*node
 	// removalVersion is the last version in which this mount removed a name from the directory.
@@ -59,12 +67,13 @@ type node struct {
 	isUnlinked bool
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.
 	hasOutdatedPages bool
-	// hasAdoptedVersion means that the node has ever taken another mount's version, and hasOutdatedSize that no reader has opened it since.
+	// hasAdoptedVersion means that the node has ever taken another mount's version, or has had a branch.
+	// hasOutdatedSize means that no reader has opened it since.
 	hasAdoptedVersion, hasOutdatedSize bool
 	kernelSize
 	// hasPages means that the kernel may have cached some of the content.
 	hasPages bool
-	// shownSize is the last size in a reply to the kernel.
+	// shownSize is the last size in a reply to the kernel, or unknownSize.
 	shownSize int64
 	// failure is reported to every handle that has written, from then on.
 	failure error

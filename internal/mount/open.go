@@ -90,7 +90,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 		}
 	}
 	var h *fileHandle
-	refused := f.takeReopening(header.Pid)
+	refused, lastLookup := f.takeReopening(header.Pid)
 	// An append needs a stored file, as in Create.
 	var isEmptyCreation bool
 	if mask&fuse.W_OK != 0 && flags&(syscall.O_APPEND|syscall.O_TRUNC) == syscall.O_APPEND {
@@ -117,11 +117,18 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 		if isRead && n.hasOutdatedSize && n.shownSize != n.getSize() && !refused.isRepeatedBy(n) && !opener.isHidden() {
 			return errOutdatedNode
 		}
+		// A read gives a base for the name that its program has opened, which the repetition resolves again.
+		isResolved := !isRead || opener.isHidden() || lastLookup == resolvedName{n.id, n.parent.id, n.name}
+		if !isResolved && n.isRenameRecent() && !refused.isRepeatedBy(n) {
+			return errOutdatedNode
+		}
+		hasEarlierName := !isResolved && (n.hasUnresolvedName || refused.lookedUpID == n.id && n.isRenameRecent())
+		n.hasHadReader = n.hasHadReader || isRead
 		if own != nil && own.trunk == n {
-			h = f.addHandle(own, opener, flags, out)
+			h = f.addHandle(own, opener, flags, hasEarlierName, out)
 			return nil
 		}
-		h = f.addHandle(n, opener, flags, out)
+		h = f.addHandle(n, opener, flags, hasEarlierName, out)
 		f.bypassOutdatedCache(h, out)
 		f.joinLockedNodes(h)
 		if isRead && n.entry.isStored() {
@@ -144,11 +151,11 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 }
 
 // addHandle needs the mutex.
-func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.OpenOut) *fileHandle {
+func (f *fileSystem) addHandle(n *node, opener process, flags uint32, hasEarlierName bool, out *fuse.OpenOut) *fileHandle {
 	opened := &creation{startedAt: time.Now(), minVersion: n.entry.version}
 	h := &fileHandle{node: n, kernelNode: n.getKernelNode(), opener: opener, handleBase: makeHandleBase(n, opener, opened)}
 	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
-	h.isAppend = h.isWritable && flags&syscall.O_APPEND != 0
+	h.isAppend, h.hasEarlierName = h.isWritable && flags&syscall.O_APPEND != 0, hasEarlierName
 	f.lastID++
 	out.Fh, f.fileHandles[f.lastID], n.handles = f.lastID, h, append(n.handles, h)
 	if h.isReadable && flags&syscall.O_TRUNC == 0 {
@@ -242,7 +249,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 			f.beginEdit(n, opener)
 			n.edit.isOnlyCreation = in.Flags&syscall.O_TRUNC == 0
 		}
-		f.addHandle(n, opener, in.Flags, &out.OpenOut)
+		f.addHandle(n, opener, in.Flags, false, &out.OpenOut)
 		f.fillEntry(n, &out.EntryOut, true)
 		return nil
 	})

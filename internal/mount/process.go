@@ -65,6 +65,7 @@ type thread struct {
 	process            process
 	usedAt, resolvedAt time.Time
 	reopening          reopening
+	lastLookup         resolvedName
 	// refusedOpcode, unless 0, is that of a call with a conflict, whose repetition has not arrived yet.
 	refusedOpcode uint32
 	// callCount is the number of requests that cannot be a part of a write.

@@ -122,8 +122,9 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 		opened, path = v.bases.findOrigin(r.source.getPath(), r.sender, r.source.entry.stamp), r.newParent.getPath()+r.newName
 		// Some libraries delete the target first, as Java's Files.move does. A file with its final name only replaces a backup.
 		replaced = found
-		if deleter := v.bases.getHolder(r.sender); !found.isPresent() && deleter.deletedPath == path && opened != nil && !opened.isMoved {
-			found = *deleter.deleted
+		deleted := v.bases.getHolder(r.sender).findDeletion(makePathKey(path))
+		if !found.isPresent() && deleted != nil && opened != nil && !opened.isMoved {
+			found = *deleted
 		}
 		isChecked = r.mayReplace && opened != nil && r.findTargetBase(path, &found) == stamp{}
 		isSeen = v.bases.isSavedByUser(path, r.sender.userID, found.stamp)
@@ -150,11 +151,35 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	if err == nil && result.Answer.File != nil && makeEntry(path, result.Answer.File).stamp == found.stamp {
 		return nil
 	}
+	if replaced.isPresent() {
+		if err := f.checkSourceBase(ctx, r); err != nil {
+			return err
+		}
+	}
 	err = f.resolveRenameConflict(ctx, r, path, true)
 	if errors.Is(err, errConflict) && !replaced.isPresent() {
 		return cmp.Or(f.restoreTarget(ctx, r, &found), err)
 	}
 	return err
+}
+
+// checkSourceBase precedes a conflict of the target. That of an outdated source comes first: the target may be a backup,
+// whose conflict only a read of it would resolve.
+func (f *fileSystem) checkSourceBase(ctx context.Context, r *rename) error {
+	current, err := f.readOwnName(ctx, r.source)
+	if err != nil || !current.isStored() {
+		return err
+	}
+	var path string
+	var base stamp
+	f.runLocked(func() {
+		path = r.source.getPath()
+		base = r.source.volume.bases.findRemovalBase(path, r.sender, &current)
+	})
+	if base == (stamp{}) || base == current.stamp {
+		return nil
+	}
+	return f.resolveRenameConflict(ctx, r, path, false)
 }
 
 // restoreTarget undoes the sender's deletion of the target, which has turned out to be the first step of a refused save.
@@ -164,7 +189,7 @@ func (f *fileSystem) restoreTarget(ctx context.Context, r *rename, deleted *entr
 		requireAbsentName(m, path)
 		m.AddChange(history.Change{Kind: history.ChangeCopyVersion, Source: path, Path: path, Version: deleted.version})
 	}, func(*history.Result) {
-		r.source.volume.bases.getHolder(r.sender).deletedPath = ""
+		r.source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(r.newParent.getPath()+r.newName), nil)
 		r.newParent.recordNameChange()
 	})
 	if isNameTaken(err) {
@@ -390,8 +415,9 @@ func (r *rename) applyFileRename(result *history.Result) {
 		r.target.isUnlinked = !r.target.hasOtherWriter(r.sender.userID)
 	}
 	r.moveSource(result)
-	source.creation, source.volume.bases.getHolder(r.sender).deletedPath = nil, ""
+	source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(source.getPath()), nil)
 	if source.fileType.IsRegular() {
+		source.recordRename()
 		source.volume.bases.recordRename(sourcePath, source.getPath(), r.sender, replaced, &source.entry)
 	}
 }

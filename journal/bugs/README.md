@@ -175,6 +175,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A reader that had lost its lock read a later version](mount-broken-lock-reads-later-version.md)
 - [The next holder of a lock read a refused save](mount-lock-waiter-reads-refused-save.md)
 - [An unlock did not save the mapping of another file](mount-unlock-skips-other-mapping.md)
+- [An unlock published an unrelated, incomplete file](mount-unlock-publishes-unrelated-file.md)
+- [The threads of one process confused its bases](mount-threads-confuse-bases.md)
+- [A copy ended at the size of a refused overwrite](mount-copy-ends-at-size-of-branch.md)
 - [A directory's time missed other machines' files above 500 names, and under a lock](mount-large-directory-time.md)
 - [Vim took a save just after a listing for a conflict](mount-stale-stat-stops-vim-save.md)
 - [An outage stopped an open log, and dropped mapped writes](mount-outage-stops-open-log.md)
@@ -414,7 +417,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [An open file is pruned after its replacement](open-mount-open-file-is-pruned.md)
 - Open: [Changes to disjoint locked ranges conflict](open-mount-disjoint-ranges-conflict.md)
 - Open: [An unlock skips the mapping of a locked file that was shortened](open-mount-unlock-skips-shortened-mapping.md)
-- Open: [An unlock publishes an unrelated, incomplete file](open-mount-unlock-publishes-unrelated-file.md)
 - Open: [An open fails in a directory that is replaced twice during the call](open-mount-swapped-directory-is-stale.md)
 - Open: [Five members vote on empty directories, and then all return to their previous disks: the group has five voters, so its files are unavailable](open-recovery-five-previous-disks-stall-group.md)
 - Open: [`ffmpeg -update 1` sends frames milliseconds apart through a proxy that buffers requests: it reorders them, so an earlier frame stays](open-s3-ffmpeg-last-frame-is-lost-behind-nginx.md)

@@ -37,7 +37,8 @@ func testConcurrentReleasesSaveMapping(t *testing.T, f *fixture) {
 	calls.SetLimit(16)
 	for index := range lockMappings {
 		calls.Go(func() (err error) {
-			lockMappings[index], err = mapAndClose(f.first.getPath(fmt.Sprint(index)), os.O_RDONLY|os.O_CREATE, unix.PROT_READ, unix.LOCK_EX)
+			path := f.first.getPath(fmt.Sprintf("counter.%d.lock", index))
+			lockMappings[index], err = mapAndClose(path, os.O_RDONLY|os.O_CREATE, unix.PROT_READ, unix.LOCK_EX)
 			return err
 		})
 	}
@@ -94,13 +95,13 @@ func testUnlocksKeepTruncatedSize(t *testing.T, f *fixture) {
 	for round := range roundCount {
 		var calls []func() error
 		for index := range fileCount {
-			lock := f.first.openFile(fmt.Sprint("lock-", index), os.O_RDONLY|os.O_CREATE)
+			lock := f.first.openFile(fmt.Sprintf("queue.%d.lock", index), os.O_RDONLY|os.O_CREATE)
 			require.NoError(t, lockFile(lock, unix.LOCK_EX))
 			calls = append(calls, func() error { return lockFile(lock, unix.LOCK_UN) })
 		}
 		var queues []*os.File
 		for index := range fileCount {
-			name := fmt.Sprint("queue-", round, "-", index)
+			name := fmt.Sprint("queue.", round, "-", index)
 			f.PutFile(name, []byte("record"))
 			queues = append(queues, f.first.openFile(name, os.O_RDWR))
 			require.NoError(t, os.Truncate(f.second.getPath(name), 1))

@@ -49,15 +49,6 @@ func TestKnownBugHiddenProcessIsRefusedAfterReload(t *testing.T) {
 	require.Equal(t, []string{"merged"}, f.second.readConflictCopies())
 }
 
-func TestKnownBugUnlockPublishesUnrelatedFile(t *testing.T) {
-	f := newFixture(t, startCluster(t))
-	lock := f.first.openFile("lock", os.O_RDWR|os.O_CREATE)
-	require.NoError(t, lockFile(lock, unix.LOCK_EX))
-	writeText(t, f.first.openFile("render", os.O_WRONLY|os.O_CREATE), "first half")
-	require.NoError(t, lockFile(lock, unix.LOCK_UN))
-	require.FileExists(t, f.second.getPath("render"), "the bug is fixed: remove the known issue")
-}
-
 func TestKnownBugCachedPagesOutlastALockOnAReplacedFile(t *testing.T) {
 	f := newFixture(t, startCluster(t))
 	f.PutFile("file", []byte("old"))

@@ -121,19 +121,19 @@ func testDatabaseUnlockKeepsOtherFiles(t *testing.T, f *fixture) {
 	f.RequireFile("render", []byte("first half, second half"))
 }
 
-// testConflictOfAnotherFile writes an unrelated file under a lock, as another thread of the holder may.
+// testConflictOfAnotherFile writes a second file that the lock guards.
 func testConflictOfAnotherFile(t *testing.T, f *fixture) {
 	f.PutFile("database", []byte("old"))
-	f.PutFile("scene", []byte("old"))
-	database, scene := f.first.openFile("database", os.O_RDWR), f.first.openFile("scene", os.O_RDWR)
+	f.PutFile("database.scene", []byte("old"))
+	database, scene := f.first.openFile("database", os.O_RDWR), f.first.openFile("database.scene", os.O_RDWR)
 	require.NoError(t, lockRange(database, unix.F_WRLCK, 0, 0))
 	writeTextAt(t, scene, "own", 0)
-	f.PutFile("scene", []byte("colleague"))
+	f.PutFile("database.scene", []byte("colleague"))
 	writeTextAt(t, database, "new", 0)
 	require.NoError(t, database.Close())
 	f.RequireFile("database", []byte("new"))
 	require.ErrorIs(t, scene.Close(), syscall.ESTALE)
-	f.RequireFile("scene", []byte("colleague"))
+	f.RequireFile("database.scene", []byte("colleague"))
 }
 
 // testLockBesideOutdatedEdit also requires that the refused lock is not left held.

@@ -34,6 +34,7 @@ func (m *model) runStep() {
 			m.beginOverwrite, m.beginOverwrite, m.overwriteFile, m.overwriteFile, m.overwriteOnOneMount, m.saveByRename, m.saveByRename,
 			m.appendRecord, m.beginAppend, m.beginAppend, m.beginMapping, m.beginLockedEdit, m.beginLockedEdit, m.beginLockedEdit,
 			m.beginRemovalInDirectory, m.removeFile, m.renameFile, m.renameDirectory, m.injectFault,
+			m.beginOtherLocks, m.beginOtherLocks, m.saveWithBackups, m.saveWithBackups, m.saveBesidePreview, m.saveAfterDeletion,
 		}
 		steps[m.random.IntN(len(steps))](w, m.drawPath())
 	}
@@ -178,7 +179,7 @@ func (m *model) beginOverwrite(w *worker, path string) {
 func (m *model) overwriteFile(w *worker, path string) {
 	other, t := m.findLocalTask(w, path)
 	mayOverlap := t != nil && t.path == path && t.file == m.files[path] && !t.isDisplaced &&
-		(t.isAppend || t.allowsOtherUser && other.userID != w.userID && w.bases[path] != unknownVersion)
+		(t.isAppend && other != w.sibling || t.allowsOtherUser && other.userID != w.userID && w.bases[path] != unknownVersion)
 	if t == nil || mayOverlap {
 		m.openForOverwrite(w, path)
 		m.finishTask(w)
@@ -393,14 +394,14 @@ func (m *model) renameFile(w *worker, path string) {
 		return
 	}
 	// If w has written the source, a target without a base would be judged by the time of that write.
-	if slices.Contains(m.files[path].writers, w) && w.bases[target] == 0 {
+	if slices.Contains(m.files[path].writers, w.workerProcess) && w.bases[target] == 0 {
 		m.readFile(w, target)
 	}
 	isSourceOutdated, isTargetOutdated := m.hasOutdatedBase(w, path), m.hasOutdatedBase(w, target)
-	if isSourceOutdated && isTargetOutdated {
+	moved := m.files[path]
+	if isTargetOutdated && (isSourceOutdated || moved.copiedVersion == moved.version) {
 		return
 	}
-	moved := m.files[path]
 	switch {
 	case m.checkOutcome(isSourceOutdated || isTargetOutdated, m.runCall(w, rename).Errno):
 		for _, other := range m.listLocalWorkers(w) {
@@ -411,6 +412,7 @@ func (m *model) renameFile(w *worker, path string) {
 		m.recordRemoval(w, path)
 		m.files[target], w.bases[target] = moved, unknownVersion
 	case isTargetOutdated:
+		moved.copiedVersion = moved.version
 		m.requireContent(moved.content, m.takeConflictCopy(w, target), "conflict copy")
 	}
 }

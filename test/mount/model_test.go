@@ -25,12 +25,13 @@ import (
 )
 
 const (
-	modelStepCount = 300
+	modelStepCount = 400
 	modelQuota     = 6 << 20
 )
 
-// testModel interleaves the steps of six processes, of two users on two mounts, and checks each result and then the stored files
-// against docs/mount.md. One call runs at a time. The seed alone decides the calls, and whether each change succeeds:
+// testModel interleaves the steps of six processes with two threads each, of two users on two mounts, and checks each result
+// and then the stored files against docs/mount.md.
+// One call runs at a time. The seed alone decides the calls, and whether each change succeeds:
 // where the manual leaves a base open, the worker reads the file first, and no step depends on a cache or a timer.
 func testModel(t *testing.T, c *clustertest.Cluster) {
 	t.Parallel()
@@ -63,8 +64,10 @@ type modelFile struct {
 	content string
 	// version is unique among all files. A rename keeps it.
 	version int
-	locker  *worker
-	writers []*worker
+	// copiedVersion is the last one that a refused rename has copied. The mount may or may not copy it again.
+	copiedVersion int
+	locker        *worker
+	writers       []*workerProcess
 }
 
 // modelDirectory has an identity, which a rename keeps.
@@ -73,8 +76,11 @@ type modelDirectory struct {
 	isRestored bool
 }
 
+// worker is one thread. Its sibling is the other thread of its process, with which it shares bases and isRefusedPath.
 type worker struct {
 	*workerProcess
+	sibling            *worker
+	threadIndex        int
 	name               string
 	mountIndex, userID int
 	openFileCount      int
@@ -132,12 +138,19 @@ func newModel(t *testing.T, c *clustertest.Cluster, seed uint64) *model {
 	for _, name := range directoryNames[1:] {
 		m.addDirectory(name)
 	}
+	m.addThreadFiles()
 	for mountIndex := range m.mounts {
 		for index, userID := range []int{0, 0, otherUserID} {
-			m.workers = append(m.workers, &worker{
-				workerProcess: startWorker(t, userID), name: fmt.Sprintf("mount %d, user %d, worker %d", mountIndex, userID, index),
-				mountIndex: mountIndex, userID: userID, bases: map[string]int{}, isRefusedPath: map[string]bool{},
-			})
+			first := &worker{
+				workerProcess: startWorker(t, userID), mountIndex: mountIndex, userID: userID,
+				bases: map[string]int{}, isRefusedPath: map[string]bool{},
+			}
+			second := new(*first)
+			first.sibling, second.sibling, second.threadIndex = second, first, 1
+			for _, w := range []*worker{first, second} {
+				w.name = fmt.Sprintf("mount %d, user %d, process %d, thread %d", mountIndex, userID, index, w.threadIndex)
+				m.workers = append(m.workers, w)
+			}
 		}
 	}
 	t.Cleanup(func() {
@@ -183,6 +196,7 @@ func (m *model) runCall(w *worker, call workerCall) workerReply {
 	if call.Path != "" {
 		call.Path, call.Target = m.mounts[w.mountIndex].getPath(call.Path), m.mounts[w.mountIndex].getPath(call.Target)
 	}
+	call.ThreadIndex = w.threadIndex
 	reply := w.sendCall(call)
 	m.trace[len(m.trace)-1] += fmt.Sprintf(" = %d %.12q %v", reply.Errno, reply.Data, reply.Names)
 	if w.openFileCount = reply.OpenFileCount; call.Name == "close" || strings.HasSuffix(call.Name, "File") {
@@ -242,7 +256,7 @@ func (m *model) recordSave(w *worker, path string, file *modelFile, content stri
 			other.bases[path] = m.lastVersion
 		}
 	}
-	file.content, file.version, file.writers, m.files[path] = content, m.lastVersion, append(file.writers, w), file
+	file.content, file.version, file.writers, m.files[path] = content, m.lastVersion, append(file.writers, w.workerProcess), file
 	if directory := filepath.Dir(path); directory != "." && m.directories[directory] == nil {
 		m.addDirectory(directory)
 		m.directories[directory].isRestored = true

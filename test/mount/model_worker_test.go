@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -34,8 +35,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// workerCall is one system call, or a few that belong together. Those without a path use the worker's one open file.
+// workerCall is one system call, or a few that belong together. Those without a path use the one open file of their thread.
 type workerCall struct {
+	ThreadIndex        int
 	Name, Path, Target string
 	Flags              int
 	Data               string
@@ -45,38 +47,56 @@ type workerReply struct {
 	Data  string
 	Names []string
 	Errno syscall.Errno
-	// OpenFileCount omits a directory.
+	// OpenFileCount is that of the thread. It omits a directory, and a descriptor with O_PATH.
 	OpenFileCount int
 }
 
-// workerFile is the state of a worker between its calls.
+// workerFile is the state of a thread between its calls.
 type workerFile struct {
 	*os.File
 	mapping []byte
 	// lockedFile, unless nil, is a later descriptor of the same file, for flock.
 	lockedFile    *os.File
 	openFileCount int
+	// lockFiles have the thread's locks on other files, by path.
+	lockFiles map[string]*os.File
 }
 
+// threadCount is the number of workers that can share a process.
+const threadCount = 2
+
 func serveCalls(userID int) error {
-	runtime.LockOSThread()
 	if err := cmp.Or(syscall.Setgid(userID), syscall.Setuid(userID)); err != nil {
 		return err
 	}
-	var file workerFile
-	for decoder, encoder := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout); ; {
+	var threads [threadCount]chan workerCall
+	encoder, results := gob.NewEncoder(os.Stdout), make(chan error)
+	for index := range threads {
+		threads[index] = make(chan workerCall)
+		go serveThread(threads[index], encoder, results)
+	}
+	for decoder := gob.NewDecoder(os.Stdin); ; {
 		var call workerCall
 		if err := decoder.Decode(&call); err != nil {
 			return err
 		}
+		threads[call.ThreadIndex] <- call
+		if err := <-results; err != nil {
+			return err
+		}
+	}
+}
+
+func serveThread(calls <-chan workerCall, encoder *gob.Encoder, results chan<- error) {
+	runtime.LockOSThread()
+	file := workerFile{lockFiles: map[string]*os.File{}}
+	for call := range calls {
 		reply, err := file.runCall(&call)
-		if err != nil && !errors.As(err, &reply.Errno) {
-			return err
+		if err == nil || errors.As(err, &reply.Errno) {
+			reply.OpenFileCount = file.openFileCount + len(file.lockFiles)
+			err = encoder.Encode(reply)
 		}
-		reply.OpenFileCount = file.openFileCount
-		if err := encoder.Encode(reply); err != nil {
-			return err
-		}
+		results <- err
 	}
 }
 
@@ -84,7 +104,7 @@ func (w *workerFile) runCall(call *workerCall) (reply workerReply, err error) {
 	var data []byte
 	switch call.Name {
 	case "open":
-		if w.File, err = openWithoutStat(call.Path, call.Flags); err == nil && call.Flags&unix.O_DIRECTORY == 0 {
+		if w.File, err = openWithoutStat(call.Path, call.Flags); err == nil && call.Flags&(unix.O_DIRECTORY|unix.O_PATH) == 0 {
 			w.openFileCount++
 		}
 	case "readFile":
@@ -107,6 +127,18 @@ func (w *workerFile) runCall(call *workerCall) (reply workerReply, err error) {
 		}
 	case "flock":
 		err = unix.Flock(int(cmp.Or(w.lockedFile, w.File).Fd()), call.Flags)
+	case "readResolvedFile":
+		data, err = readWithoutStat(fmt.Sprint("/proc/self/fd/", w.Fd()), func(file *os.File) ([]byte, error) { return io.ReadAll(file) })
+	case "lockFile":
+		w.lockFiles[call.Path], err = openWithoutStat(call.Path, os.O_RDWR)
+		if err == nil && call.Flags == unix.LOCK_EX {
+			err = lockFile(w.lockFiles[call.Path], unix.LOCK_EX)
+		} else if err == nil {
+			err = lockRange(w.lockFiles[call.Path], unix.F_WRLCK, 0, 0)
+		}
+	case "unlockFile":
+		err = cmp.Or(lockFile(w.lockFiles[call.Path], unix.LOCK_UN), w.lockFiles[call.Path].Close())
+		delete(w.lockFiles, call.Path)
 	case "map":
 		if w.mapping, err = unix.Mmap(int(w.Fd()), 0, len(call.Data), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err == nil {
 			data = w.mapping
