@@ -35,7 +35,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [pruning](pruning.md) | A prune needs a deletion, or 8 fragments of the successor | Current |
 | [snapshots](snapshots.md) | A snapshot is a pin that prunes respect, and its deletion waits for the retention | Current |
 | [data-allocations](data-allocations.md) | A large allocation stores content in other groups | Current |
-| [wide-batches](wide-batches.md) | Each member gets two fragments of a small file, so eight accepts decide | Current |
+| [wide-batches](wide-batches.md) | Each member gets two fragments of a small file, so eight accepts decide | Superseded in part by [one-round-on-seven.md](one-round-on-seven.md), for small batches |
+| [one-round-on-seven](one-round-on-seven.md) | Each member gets three fragments of a small file, so any seven accepts decide | Current |
 
 ## Engine and transport
 

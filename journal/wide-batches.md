@@ -1,6 +1,6 @@
 # Wide batches
 
-Status: current
+Status: superseded in part by [one-round-on-seven.md](one-round-on-seven.md), for small batches
 
 ## Problem
 

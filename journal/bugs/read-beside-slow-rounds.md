@@ -36,3 +36,5 @@ The times are virtual, and of a draft whose delay differed by up to 0.2 s.
 
 So at 2 s the read's own limit of 14 s ends it (`TestKnownBugReadTimesOutDuringItsRecoveryWithRoundsOfTwoSeconds`), and the test of the preemptions now uses 1.5 s. The attempt was dropped, because that age also grows while the quorum is lost, or the member is idle.
 It then postpones a rollback by up to 39 s, although one is promised within 10 s of the quorum's return, and `TestTailDigestIsConstantWhileRollbacksFail` failed. A member would need a measured round trip, which the transport does not report above its hedge delay.
+
+[One round on 7](../one-round-on-seven.md) took a round out of the recovery of a small save, and neither bug shows for one at these times. The two tests now save 200 KiB.

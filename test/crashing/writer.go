@@ -69,17 +69,6 @@ func (w *Writer) StartChange(change history.Change, payloads ...[]byte) <-chan e
 	return done
 }
 
-// CountDownMembers dials each member, and returns how many of them the writer knows to be down.
-func (w *Writer) CountDownMembers() (downCount int) {
-	for _, member := range w.environment.Directory.GetGroup(w.group).Members {
-		w.transport.Connect(member.Node)
-		if w.transport.GetHealth(member.Node) == wire.HealthDown {
-			downCount++
-		}
-	}
-	return downCount
-}
-
 // DropCommits keeps the members from learning of further decisions.
 func (w *Writer) DropCommits() { w.transport.dropCommits() }
 

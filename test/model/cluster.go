@@ -1,6 +1,11 @@
 package main
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/picoleta/ostraka/internal/replication/quorum"
+)
 
 type batchKind int
 
@@ -19,6 +24,7 @@ type batch struct {
 
 	ballot           ballot
 	witnesses        [N]runID
+	width            quorum.Width // 0 unless the variant has widths
 	needsCertificate bool
 	covered          batchSet
 }
@@ -46,6 +52,7 @@ type coordinator struct {
 
 	witnesses    [N]runID
 	isNextNarrow bool
+	nextWidth    quorum.Width
 	fastDecided  batchSet // checker state
 }
 
@@ -98,6 +105,8 @@ type cluster struct {
 
 	copiedSlots slotSet // slots with an original that runs beside its copy
 	hasZombie   bool
+	// damagedSlots have had damaged fragments.
+	damagedSlots slotSet
 
 	handovers          []handover
 	handoverEpochCount int      // epochs that handovers raised
@@ -163,6 +172,7 @@ func countSets(sets *[N]batchSet, index int) (count int) {
 
 func (m *member) storeFragments(blobs batchSet) {
 	m.fragments |= blobs
+	m.damaged &^= blobs
 	m.stored |= blobs
 }
 
@@ -310,9 +320,13 @@ const (
 // countFragments returns the number of distinct fragments of the inline batch index in replies.
 // Only holders supply the fragments of a wide batch.
 func (c *cluster) countFragments(replies []replica, index int) (count int) {
+	extraCount := int(c.getSentWidth(index)) - 1
+	if c.hasDefect(omitsThirdFragment) {
+		extraCount = 1
+	}
 	for i := range replies {
-		if reply := &replies[i]; c.witnesses == nil && !c.wide.hasIndex(index) || reply.history.hasIndex(index) {
-			count += int(reply.fragments>>index&1 + reply.extras>>index&1)
+		if reply := &replies[i]; c.witnesses == nil && !c.wide.hasIndex(index) || (reply.history &^ reply.damaged).hasIndex(index) {
+			count += int(reply.fragments>>index&1) + extraCount*int(reply.extras>>index&1)
 		}
 	}
 	return count
@@ -404,6 +418,10 @@ func (c *cluster) appendBatch(co *coordinator, msg *message, kind batchKind, pat
 	b := batch{kind: kind, epoch: co.ballot.getEpoch(), blob: index, ballot: co.ballot, witnesses: co.witnesses}
 	isBehindNarrow := c.narrow&co.chain&^co.plan.kept&^c.getCertifiable(co) != 0 && !c.hasDefect(fastPathBehindNarrow)
 	b.needsCertificate = co.isNextNarrow || isBehindNarrow
+	if c.hasWidths() {
+		b.width = cmp.Or(co.nextWidth, quorum.Triple)
+		b.needsCertificate = b.needsCertificate || c.isBehindNarrower(co, b.width)
+	}
 	if !c.isEarlierRelease(co.ballot) && !c.hasDefect(batchOmitsCovered) {
 		b.covered = c.getCertifiable(co)
 	}
@@ -456,7 +474,7 @@ func (c *cluster) appendBatch(co *coordinator, msg *message, kind batchKind, pat
 			stagedWrite: fmt.Sprintf("write of staged blob %d to path %d",
 				b.blob, path), abortUpload: fmt.Sprintf("abort of blob %d", b.blob), emptyBatch: "empty",
 			wideWrite: fmt.Sprintf("wide write of path %d", path)}
-		c.logStep("%v creates B%d (%s)", co.ballot, index, detail[b.kind])
+		c.logStep("%v creates B%d (%s, width %d, needs a certificate: %t)", co.ballot, index, detail[b.kind], b.width, b.needsCertificate)
 	}
 }
 
@@ -492,14 +510,14 @@ func (c *cluster) deliverMessage(msg *message, slots slotSet) {
 			co.ballot, msg.chain, msg.fragments, msg.certified, slots, acknowledged)
 	}
 	for rest := co.chain &^ co.plan.kept; rest != 0 && c.checksOnlyFastPath(); rest &= rest - 1 {
-		if index := rest.getFirst(); !c.batches[index].needsCertificate && countSets(&co.accepted, index) == N {
+		if index := rest.getFirst(); !c.batches[index].needsCertificate && countSets(&co.accepted, index) >= c.getCheckedHolderCount(index) {
 			co.fastDecided = c.chains[index]
 		}
 	}
 	for rest := co.chain &^ co.decided &^ genesis; rest != 0 && acknowledged != 0; rest &^= 1 << rest.getHead() {
 		index := rest.getHead()
 		allowsFastPath := c.hasFastPath() && (c.witnesses == nil || c.batches[index].ballot == co.ballot && !c.batches[index].needsCertificate)
-		isFast := allowsFastPath && countSets(&co.accepted, index) >= c.getFastQuorum(co.ballot)
+		isFast := allowsFastPath && countSets(&co.accepted, index) >= c.getBatchFastQuorum(index)
 		if isFast || countSets(&co.certified, index) >= W {
 			co.decided = c.chains[index]
 			c.recordDecision(co)
@@ -538,13 +556,13 @@ func (c *cluster) deliverRead(r *reader, slots slotSet) {
 	if c.tracing {
 		c.logStep("read of path %d with the map of epoch %d: replies so far %v", r.path, r.mapEpoch, r.replied)
 	}
-	quorum := K
+	readQuorum := K
 	if c.rules.has(readQuorumFive) {
-		quorum = 5
+		readQuorum = 5
 	} else if c.rules.has(readQuorumFour) {
-		quorum = 4
+		readQuorum = 4
 	}
-	if r.replied.countSlots() < quorum {
+	if r.replied.countSlots() < readQuorum {
 		return
 	}
 	result, highestPromise := genesis, ballot(0)

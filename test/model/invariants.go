@@ -63,7 +63,7 @@ func (c *cluster) checkAllRecoveries() {
 			}
 		}
 		switch plan := c.planAnyRecovery(replies, joiningCount); {
-		case plan.blocked && len(replies) >= W:
+		case plan.blocked && len(selectIntact(replies)) >= W:
 			c.reportViolation("liveness: a recovery from replies %v is blocked", used)
 		case plan.blocked:
 		case !plan.kept.hasAll(c.decided):

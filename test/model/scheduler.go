@@ -27,7 +27,7 @@ var (
 	baseWeights = [runFinalPhase]int{startBallot: 6, resendPrepare: 1, sendRecovery: 1, sendBatch: 3, sendCatchUp: 1,
 		sendCertify: 5, resendMessage: 3, sendCommit: 2, copyHistory: 2, rebuildBlobs: 1, flushCommitted: 1, crashMembers: 2,
 		revertAmnesiac: 2, replaceSlots: 2, expireStaged: 1, collectOverwritten: 2, resolveOutcome: 1, startRead: 3, continueRead: 1,
-		deleteExtras: 3, startHandovers: 3, advanceHandovers: 4}
+		deleteExtras: 3, startHandovers: 3, advanceHandovers: 4, damageTails: 2}
 	deliverySizes = []int{0, 1, 1, 2, 3, 3, 4, 5, 6, 6, 7, 7, 7, 7, 7, 8, 9, 10}
 	prepareSizes  = []int{4, 6, 7, 7, 7, 7, 7, 7, 8, 9, 10}
 	readSizes     = []int{2, 4, 4, 5, 5, 5, 6, 6, 6, 7, 8}
@@ -134,7 +134,7 @@ func (s *scheduler) drawAction(kind actionKind, inlineOnly bool) action {
 		}
 	case revertAmnesiac:
 		a.lag = s.random.IntN(8)
-	case replaceSlots:
+	case replaceSlots, damageTails:
 		epoch, sizes = c.getEpoch(), []int{1, 1, 1, 2, 3, 4, 4}
 	case startHandovers:
 		epoch, sizes, a.lag, a.option = c.getEpoch(), []int{1, 1, 1, 2, 2, 3, 4, 6}, s.random.IntN(5), s.drawChance(4)
@@ -245,7 +245,7 @@ func (s *scheduler) runSchedule(v variant, seed uint64) string {
 			weights[kind] = total
 			continue
 		}
-		if kind >= int(startHandovers) && v.handoverLimit == 0 {
+		if isDamage := kind == int(damageTails); isDamage && !v.hasWidths() || !isDamage && kind >= int(startHandovers) && v.handoverLimit == 0 {
 			weights[kind] = total // draws no random number, so the seeds of these variants are stable
 			continue
 		}

@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"slices"
+
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 )
 
 // witnessModel selects the product's rules. Each batch names the runs of its members, and every restart begins a new run.
@@ -40,6 +42,17 @@ const (
 	checksOnlyDecisions  // no defect of the rules: it omits reads and fragments, which three amnesiacs can lose
 	decisionsOnEight     // checksOnlyDecisions with minFastQuorum
 	checksCertifiedPath  // no defect of the rules: it shows their limit
+
+	shippedWidths           // no defect: the rules of format 5, which the following have too
+	threeOldDisksAmongSeven // no defect of the rules: it shows their limit
+	doubleOnSeven
+	doubleOnEight
+	tripleBehindDouble
+	tripleBehindKeptDouble
+	judgesTripleAsDouble
+	restartedMemberRefutesTriple
+	omitsThirdFragment
+	damagedMembersVote
 )
 
 // runID identifies one run of a member's process. 0 is unknown.
@@ -56,7 +69,7 @@ func (v *variant) getAmnesiacs() slotSet {
 }
 
 func (v *variant) checksOnlyFastPath() bool {
-	return v.getAmnesiacs().countSlots() > 2 && v.witnesses.defect == 0
+	return v.getAmnesiacs().countSlots() > 2 && (v.witnesses.defect == 0 || v.hasWidths())
 }
 
 // ignoresViolation reports whether the variant does not check the invariant that description names.
@@ -100,12 +113,15 @@ func (c *cluster) getSentExtras(co *coordinator) batchSet {
 // planAnyRecovery applies the verdicts of the variant.
 func (c *cluster) planAnyRecovery(replies []replica, joiningCount int) recoveryPlan {
 	if c.witnesses != nil {
-		return c.planWithWitnesses(replies, joiningCount)
+		return c.planWithDamage(replies, joiningCount)
 	}
 	return planRecovery(replies, joiningCount, c.chains, c.inline, c.wide, &c.variant)
 }
 
 func (c *cluster) mayHaveTakenFastPath(replies []replica, joiningCount, index int) bool {
+	if c.hasWidths() {
+		return c.mayHaveTakenWideFastPath(replies, joiningCount, index)
+	}
 	replyCount, witnessCount := c.countLacking(replies, index)
 	switch {
 	case c.batches[index].needsCertificate, witnessCount == N-minFastQuorum && c.hasDefect(twoWitnessesRefute):
@@ -173,7 +189,7 @@ func (c *cluster) countLacking(replies []replica, index int) (replyCount, witnes
 
 // isRefuted reports whether the replies that lack a batch prove that it was not decided.
 func isRefuted(replyCount, witnessCount int) bool {
-	return witnessCount > N-K || replyCount > (N-W)+(N-K)
+	return quorum.Absence{MemberCount: replyCount, WitnessCount: witnessCount}.ExcludesDecision()
 }
 
 // mayBeDecided is the reader's rule.
@@ -296,15 +312,15 @@ func (s *scheduler) emitLostPromise() {
 	higher := len(s.actions)
 	s.emitAction(action{kind: startBallot, slots: amnesiacs})
 	s.emitAction(action{kind: revertAmnesiac, slots: amnesiacs})
-	quorum := amnesiacs | s.drawSlots(epoch, W-2, W-1, W)
+	acceptors := amnesiacs | s.drawSlots(epoch, W-2, W-1, W)
 	if s.drawChance(2) {
 		lower = len(s.actions)
-		s.emitAction(action{kind: startBallot, slots: quorum, option: true})
-		s.emitAction(action{kind: sendRecovery, target: lower, sources: allSlots, slots: quorum})
+		s.emitAction(action{kind: startBallot, slots: acceptors, option: true})
+		s.emitAction(action{kind: sendRecovery, target: lower, sources: allSlots, slots: acceptors})
 	}
-	s.emitAction(action{kind: sendCatchUp, target: lower, slots: quorum})
-	s.emitAction(action{kind: sendCertify, target: lower, slots: quorum})
-	s.emitAction(action{kind: resendPrepare, target: higher, slots: allSlots&^quorum | s.drawSlots(epoch, 2, 3, N)})
+	s.emitAction(action{kind: sendCatchUp, target: lower, slots: acceptors})
+	s.emitAction(action{kind: sendCertify, target: lower, slots: acceptors})
+	s.emitAction(action{kind: resendPrepare, target: higher, slots: allSlots&^acceptors | s.drawSlots(epoch, 2, 3, N)})
 	s.emitAction(action{kind: sendRecovery, target: higher, sources: allSlots, slots: allSlots})
 	s.emitAction(action{kind: sendCertify, target: higher, slots: allSlots})
 }

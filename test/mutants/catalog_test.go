@@ -17,7 +17,7 @@ const (
 var _ = registerMutants([]mutant{
 	// The counterexamples of journal/commit-rule.md, under the same names.
 	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{
-		{witnessesFile, "-joiningCount < erasure", "-maxLostCount*min(joiningCount, 1) < erasure"},
+		{absenceFile, "-joiningCount < width", "-MaxLostCount*min(joiningCount, 1) < width"},
 	}},
 	{"read-quorum-five", "TestReadQuorumFive", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 5"}}},
 	{
@@ -94,7 +94,7 @@ var _ = registerMutants([]mutant{
 	},
 	{
 		"decide-without-certificate", "TestDecideWithoutCertificate", []edit{
-			{chainFile, "Count() >= fastQuorum", "Count() >= 7"},
+			{chainFile, "Count() >= t.getFastQuorum(entry)", "Count() >= max(7, 11*(t.getFastQuorum(entry)/11))"},
 		},
 	},
 	{
@@ -123,7 +123,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{
 		"rollback-below-seven", "TestRollbackBelowSeven", []edit{
-			{witnessesFile, "a.memberCount > toleratedCount+maxLostCount", "a.memberCount > toleratedCount"},
+			{absenceFile, "a.MemberCount > ToleratedCount+MaxLostCount", "a.MemberCount > ToleratedCount"},
 		},
 	},
 	{"no-clipping", "TestNoClipping", []edit{{tailFile, "min(r.header.Certificate.Version, version-1)", "r.header.Certificate.Version"}}},

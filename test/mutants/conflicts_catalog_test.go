@@ -27,7 +27,9 @@ var _ = registerMutants([]mutant{
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
 		{"node/node/write.go", "written.DeferReply()", ""},
 	}},
-	{"fast-path-beside-down-member", travelTimeTest, []edit{{chainFile, " || absent != 0", ""}}},
+	{"fast-path-beside-down-member", "TestSevenMembersRollBackWhatTheFastPathCannotHaveDecided", []edit{
+		{widthFile, " || (absent != 0 && !batch.IsTriple)", ""}, {widthFile, "absent.Count() < quorum.ToleratedCount", "true"},
+	}},
 	{
 		"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{
 			{"replication/coordinator/coordinator.go", "c.announceAbandonment(c.term)", ""},
@@ -59,11 +61,11 @@ var _ = registerMutants([]mutant{
 	{"base-omits-kept-batches", "TestWriteDuringARecoveryFollowsTheAcknowledgedKeptBatches", []edit{
 		{"replication/coordinator/base.go", "decidedVersion >= e.recovered.lastVersion", "true"},
 	}},
-	{"base-trusts-one-old-disk", "TestOldDiskCausesNoConflict", []edit{{baseRuleFile, "toleratedOldDisks = 1", "toleratedOldDisks = 0"}}},
+	{"base-trusts-one-old-disk", "TestOldDiskCausesNoConflict", []edit{{baseBoundFile, "toleratedOldDisks = 1", "toleratedOldDisks = 0"}}},
 	{"base-ignores-certificates", simulatorTest, []edit{
 		{acknowledgementsFile, "max(r.header.Certificate.Version, committed)", "0"},
 	}},
-	{"fast-path-above-its-limit", "TestFastPathEndsAtItsLimit", []edit{{chainFile, "!entry.batch.NeedsCertificate && ", ""}}},
+	{"fast-path-above-its-limit", "TestFastPathEndsAtItsLimit", []edit{{widthFile, "entry.batch.NeedsCertificate || ", ""}}},
 	{"log-survives-a-state-transfer", "internal/replication/replica.TestDroppedTailLeavesNoEvidence", []edit{
 		{tailFile, "r.replies.clearLog()", ""},
 	}},

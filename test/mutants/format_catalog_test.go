@@ -3,7 +3,7 @@
 package mutants
 
 const (
-	upgradeBatchTest     = "internal/node/node.TestOneBatchUpgradesOnceSevenMembersKnowTheClusterVersion"
+	upgradeBatchTest     = "internal/node/node.TestBatchesUpgradeOnceSevenMembersKnowTheClusterVersion"
 	abandonedUpgradeTest = "internal/node/node.TestClientOfThePreviousReleaseWritesBehindAnAbandonedUpgrade"
 )
 

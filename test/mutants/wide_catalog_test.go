@@ -5,9 +5,8 @@ package mutants
 const extraFragmentsTest = "TestExtraFragmentsDoNotOutliveTheCommit"
 
 var fastQuorumEight = []edit{
-	{witnessesFile, "fastQuorum = cluster.MemberCount", "fastQuorum = minFastQuorum"}, {chainFile, " || absent != 0", ""},
-	{"replication/coordinator/send.go", "absent == 0 &&", "absent.Count() <= fastPathSpareCount &&"},
-	{"testing/sim/observer.go", "fastQuorum = cluster.MemberCount", "fastQuorum = 8"},
+	{quorumFile, "return cluster.MemberCount", "return 8"}, {widthFile, " || (absent != 0 && !batch.IsTriple)", ""},
+	{sendFile, "absent == 0 &&", "absent.Count() <= 2 &&"},
 }
 
 var _ = registerMutants([]mutant{
@@ -15,14 +14,14 @@ var _ = registerMutants([]mutant{
 		{recoveryFile, "latestBallot.IsBelow(ballot) || (ballot == latestBallot &&", "latestBallot.Epoch == 0 || ("},
 	}},
 	{"two-witnesses-refute", "TestRecoveryKeepsFastPathWriteOfEarlierRelease", []edit{
-		{witnessesFile, "a.witnessCount > fastPathSpareCount", "a.witnessCount >= fastPathSpareCount"},
+		{absenceFile, "a.WitnessCount > spareCount", "a.WitnessCount >= spareCount"},
 	}},
 	{"waits-beside-four-joining", "TestSixRepliesDecideIfAllOthersAreJoining", []edit{
-		{witnessesFile, "-joiningCount < erasure", " < erasure"},
+		{absenceFile, "-joiningCount < width", " < width"},
 	}},
-	{"narrow-batch-counts-as-wide", "TestNarrowTailKeepsTheRulesOfItsRelease", []edit{{recoveryFile, "case !batch.IsWide:", "case false:"}}},
+	{"narrow-batch-counts-as-wide", "TestNarrowTailKeepsTheRulesOfItsRelease", []edit{{absenceFile, "width == Narrow", "false"}}},
 	{"fast-path-behind-narrow", "TestFastPathDoesNotDecideAnUncertifiedNarrowParent", []edit{
-		{chainFile, " || t.lastNarrowVersion > t.certifiable", ""},
+		{widthFile, " || t.isBehindNarrower(batch.GetWidth())", ""},
 	}},
 	{"kept-narrow-stays-narrow", "TestKeptNarrowBatchGetsExtraFragments", []edit{
 		{voteFile, "storeFragments(r.header.Slot,", "if !batch.IsWide { payload.ExtraFragments = nil }; storeFragments(r.header.Slot,"},
@@ -40,12 +39,14 @@ var _ = registerMutants([]mutant{
 		{"replication/replica/state_transfer.go", "erasure.IsExtraSlot(address.Slot)", "erasure.IsExtraSlot(0)"},
 	}},
 	{"handover-omits-extras", simulatorTest, []edit{{installFile, "fragments[r.makeExtraAddress(blob)]", "nil"}}},
-	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{{baseRuleFile, "accepted[maxOldDiskCount]", "accepted[1]"}}},
-	{"fast-quorum-nine", "TestFastPathNeedsAllMembers", []edit{{witnessesFile, "fastQuorum = cluster.MemberCount", "fastQuorum = 9"}}},
+	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{{baseBoundFile, "accepted[MaxOldDiskCount]", "accepted[1]"}}},
+	{"fast-quorum-nine", "TestFastPathNeedsAllMembers", []edit{{quorumFile, "return cluster.MemberCount", "return 9"}}},
 	{"extra-deleted-before-commit", simulatorTest, []edit{
 		{voteFile, "return entry.effects.Outcome", "if len(r.tail) > 1 { for _, blob := range r.tail[0].batch.InlineBlobs " +
 			"{ t.deleteKey(r.makeExtraKey(blob.ID)) } }; return entry.effects.Outcome"},
 	}},
 	{"fast-quorum-eight", "TestWriteOnFewerThanTenMembersSurvivesOldDisks", fastQuorumEight},
-	{"fast-quorum-eight-in-simulator", "internal/testing/sim.TestThreeOldDisksAmongEightHolders", fastQuorumEight},
+	{"fast-quorum-eight-in-simulator", "internal/testing/sim.TestThreeOldDisksAmongEightHolders", []edit{
+		fastQuorumEight[0], fastQuorumEight[1], fastQuorumEight[2], {widthFile, "batch.Format >= 5 &&", "false &&"},
+	}},
 })

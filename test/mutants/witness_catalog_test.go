@@ -2,8 +2,6 @@
 
 package mutants
 
-const witnessesFile = "replication/coordinator/witnesses.go"
-
 var restartedMemberRefutes = []edit{{recoveryFile, "isWitness(&batch.Witnesses, v.slot, v.runID)", "true"}}
 
 var _ = registerMutants([]mutant{
@@ -13,12 +11,12 @@ var _ = registerMutants([]mutant{
 		{readRuleFile, "isWitness(&batch.Witnesses, slot, reply.RunID)", "true"},
 	}},
 	{"fast-path-tolerates-three-losses", "TestFastPathWriteSurvivesOldDisks", []edit{
-		{witnessesFile, "> fastPathSpareCount+maxOldDiskCount", ">= fastPathSpareCount+maxOldDiskCount"},
+		{absenceFile, "> spareCount+MaxOldDiskCount", ">= spareCount+MaxOldDiskCount"},
 	}},
 	{"counts-any-run", "TestMembersThatLostTheirPromiseDecideNothingForALowerBallot", []edit{
 		{sendFile, "t.witnesses.HasOther(slot, reply.RunID)", "false"},
 	}},
-	{"refutes-kept-batch", "TestVotesOfEarlierRunsDoNotUndoABatchThatARecoveryKept", []edit{{recoveryFile, "absent.witnessCount = 0", ""}}},
+	{"refutes-kept-batch", "TestVotesOfEarlierRunsDoNotUndoABatchThatARecoveryKept", []edit{{recoveryFile, "absent.WitnessCount = 0", ""}}},
 	{"judges-child-only", "TestFastPathBatchProtectsItsUncertifiedParent", []edit{
 		{recoveryFile, "return mayHaveTakenFastPath(", "return held.batch.GetParent() == parent && mayHaveTakenFastPath("},
 	}},
@@ -30,7 +28,7 @@ var _ = registerMutants([]mutant{
 		{"controlplane/membership/address_change.go", "presentCount < cluster.DataCount", "presentCount < 5"},
 	}},
 	{"truncated-replicas-keep-their-tails", "internal/node/repair.TestTruncatedReplicasWithATailAreReplaced", []edit{
-		{prepareFile, "p.joining.Count() <= maxLostCount", "p.joining.Count() <= maxLostCount+1"},
+		{prepareFile, "p.joining.Count() <= quorum.MaxLostCount", "p.joining.Count() <= quorum.MaxLostCount+1"},
 	}},
 	{"truncated-replica-votes", "internal/node/repair.TestTruncatedReplicaCountsAsJoining", []edit{
 		{replicaFile, "!r.IsVoting() || r.isTruncated", "!r.IsVoting()"},

@@ -84,19 +84,16 @@ func TestFourNodesDownRefuseWritesAndServeRepairedFiles(t *testing.T) {
 // The seven members that answer show four holders, exactly as after a client that crashed after four sends.
 func TestAcknowledgedWriteSurvivesExchangeOfThreeNodes(t *testing.T) {
 	t.Parallel()
-	content := harness.MakeContent("first", harness.InlineSize)
-	writers := map[string]func(*testing.T, *clustertest.Cluster, *client.Allocation){
-		"client sends Commit": func(t *testing.T, _ *clustertest.Cluster, allocation *client.Allocation) {
-			harness.PutFile(t, allocation, "first", content)
-		},
-		"client dies before Commit": func(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation) {
-			writer := harness.NewCrashingClient(t, c, allocation.GetName())
-			// Until then, the batch would be wide, and a recovery could rebuild it from its 4 remaining holders.
-			harness.WaitUntilTrue(t, "the writer knows that 3 members are down", func() bool { return writer.CountDownMembers() == 3 })
-			writer.PutAndCrashBeforeCommit("first", content)
-		},
-	}
-	for name, writeFirst := range writers {
+	// The fragments of four holders rebuild a small file until its commit, but not a narrow one.
+	const narrowSize = 200 << 10
+	for name, test := range map[string]struct {
+		size                    int64
+		sendsCommit, isReadable bool
+	}{
+		"client sends Commit":                      {harness.InlineSize, true, false},
+		"client dies before Commit":                {harness.InlineSize, false, true},
+		"client dies before Commit of narrow file": {narrowSize, false, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, clustertest.Options{})
@@ -104,7 +101,12 @@ func TestAcknowledgedWriteSurvivesExchangeOfThreeNodes(t *testing.T) {
 			members := harness.GetMembers(t, allocation)
 
 			c.Kill(members[7:]...)
-			writeFirst(t, c, allocation)
+			content := harness.MakeContent("first", test.size)
+			if test.sendsCommit {
+				harness.PutFile(t, allocation, "first", content)
+			} else {
+				harness.NewCrashingClient(t, c, allocation.GetName()).PutAndCrashBeforeCommit("first", content)
+			}
 			c.Kill(members[:3]...)
 			c.Start(members[7:]...)
 			c.WaitReady(members[7:]...)
@@ -115,7 +117,11 @@ func TestAcknowledgedWriteSurvivesExchangeOfThreeNodes(t *testing.T) {
 			require.NoError(t, err)
 			require.EqualValues(t, len(content), info.Size)
 			_, _, err = c.NewClient().Allocation("film").Get(t.Context(), "first")
-			require.ErrorIs(t, err, client.ErrUnavailable, "only 4 fragments are reachable")
+			if test.isReadable {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, client.ErrUnavailable, "only 4 fragments are reachable")
+			}
 
 			c.Start(members[:3]...)
 			harness.WaitUntilConverged(t, allocation, info.Version)

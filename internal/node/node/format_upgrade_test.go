@@ -31,7 +31,7 @@ func readFormat(client *nodetest.Client) history.Format {
 	return client.Read(history.Query{Kind: history.QueryState}).Answer.State.Format
 }
 
-func TestOneBatchUpgradesOnceSevenMembersKnowTheClusterVersion(t *testing.T) {
+func TestBatchesUpgradeOnceSevenMembersKnowTheClusterVersion(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
 	setInformedCount(c, cluster.WriteQuorum-1)
 	client := c.NewClient(c.CreateAllocation())
@@ -53,7 +53,7 @@ func TestOneBatchUpgradesOnceSevenMembersKnowTheClusterVersion(t *testing.T) {
 	for _, entry := range client.Read(history.Query{Kind: history.QueryLog}).Answer.Log {
 		formatCounts[entry.Batch.Format]++
 	}
-	require.Equal(t, map[history.Format]int{history.BaseFormat: 8, history.CurrentFormat: 1}, formatCounts)
+	require.Equal(t, map[history.Format]int{history.BaseFormat: 4, history.CurrentFormat: 5}, formatCounts)
 
 	created := c.NewClient(c.CreateAllocation())
 	created.Put("file", "a")
@@ -70,6 +70,12 @@ func TestFormatFollowsTheClusterVersion(t *testing.T) {
 		}
 		require.Equal(t, history.Format(version), readFormat(client))
 	}
+	formatCounts := map[history.Format]int{}
+	for _, entry := range client.Read(history.Query{Kind: history.QueryLog}).Answer.Log {
+		formatCounts[entry.Batch.Format]++
+		require.Equal(t, entry.Batch.Format == 5, entry.Batch.IsTriple)
+	}
+	require.Equal(t, 1, formatCounts[4], "only the batch that upgrades the allocation")
 }
 
 func TestClusterVersion5RefusesEarlierClients(t *testing.T) {

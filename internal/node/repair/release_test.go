@@ -3,6 +3,7 @@ package repair_test
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -259,8 +260,10 @@ func makeTailRelease(t *testing.T, c *nodetest.Cluster, allocation cluster.Alloc
 	}
 }
 
+// certifiedContent is too large for a wide batch.
+var certifiedContent = strings.Repeat("c", erasure.InlineLimit)
+
 // loseAcknowledgedTail returns the release of a node that has left with an acknowledged batch. The members return to earlier images.
-// The batch gets a certificate if a member misses it.
 func loseAcknowledgedTail(t *testing.T, isCertified bool) (*nodetest.Cluster, *nodetest.Client, *rebuild.Release) {
 	c, client := startCluster(t)
 	client.Put("file", "common")
@@ -272,7 +275,7 @@ func loseAcknowledgedTail(t *testing.T, isCertified bool) (*nodetest.Cluster, *n
 	c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
 		return request.GetKind() == wire.KindCommit || (isCertified && to == cluster.MemberCount)
 	}
-	client.Put("file", "acknowledged")
+	client.Put("file", map[bool]string{false: "acknowledged", true: certifiedContent}[isCertified])
 	client.Kill()
 	release := makeTailRelease(t, c, client.Allocation)
 	for slot, member := range c.Group.Members {
@@ -324,7 +327,7 @@ func TestCertifiedBatchThatTheMembersHavePrunedIsReleased(t *testing.T) {
 	c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
 		return request.GetKind() == wire.KindCommit || to == cluster.MemberCount
 	}
-	client.Put("file", "acknowledged")
+	client.Put("file", certifiedContent)
 	client.Kill()
 	release := makeTailRelease(t, c, client.Allocation)
 	c.DropRequest = nil

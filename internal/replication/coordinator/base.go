@@ -39,6 +39,7 @@ func (p *recoveryPlan) describeHistory() knownHistory {
 	known := knownHistory{decidedVersion: p.base.Version, lastVersion: p.base.Version, hashes: []history.Hash{p.base.Hash}}
 	for _, kept := range p.kept {
 		known.lastVersion, known.hashes = kept.batch.Version, append(known.hashes, kept.batch.Hash)
+		known.witnesses = append(known.witnesses, kept.batch.Witnesses)
 	}
 	return known
 }
@@ -131,11 +132,11 @@ func (c *Coordinator) shouldAwaitReports(t *term) bool {
 		p.reportDeadline = min(c.now, p.quorumAt+briefVoteWait) + getReportWait(c.now-c.queue[index].startedAt)
 		slots := cluster.AllSlots
 		if !wasSlow {
-			slots, p.promptReporters = slots&^p.getAnswered(), p.voting
+			slots &^= p.getAnswered()
 		}
 		c.sendProbes(t, slots, &wire.Read{Allocation: c.allocation, Query: probeQuery, WithLog: true, LogAge: c.getLogAge()})
 	}
-	return mayGainReport(c.env.Transport, t.group, p.promptReporters, t.probed) && !c.waitUntil(p.reportDeadline)
+	return mayGainReport(c.env.Transport, t.group, t.probed) && !c.waitUntil(p.reportDeadline)
 }
 
 // probeIfStalled lets an active term without progress learn that it is fenced. It then abandons its undecided batches.
@@ -179,10 +180,7 @@ func (c *Coordinator) sendProbes(t *term, slots cluster.SlotSet, request *wire.R
 			switch {
 			case c.term != t || wire.GetReplyError(reply.Status, err) != nil:
 			case reply.Promised == t.ballot:
-				if !t.isActive() {
-					t.prepare.promptReporters.Add(slot)
-				}
-				t.evidence.reports.addReport(baseReport{slot: slot, log: reply.Log, sentAt: sentAt, receivedAt: c.now})
+				t.evidence.reports.addReport(baseReport{slot: slot, runID: reply.RunID, log: reply.Log, sentAt: sentAt, receivedAt: c.now})
 			case t.isActive() && t.ballot.IsBelow(reply.Promised):
 				c.observeRefusal(t, slot, wire.StatusPreempted, reply.Promised)
 			}

@@ -44,7 +44,7 @@ func (r *quorumRead) shouldAwaitBaseReports() bool {
 	now := env.Clock.GetElapsed()
 	r.baseDeadline = cmp.Or(r.baseDeadline, now+getReportWait(now-*r.options.writeStartedAt))
 	pending := cluster.AllSlots &^ (r.rule.replied | r.errors.FindFailed(nil))
-	return now < r.baseDeadline && mayGainReport(env.Transport, r.group, r.rule.replied, pending)
+	return now < r.baseDeadline && mayGainReport(env.Transport, r.group, pending)
 }
 
 // versionRefresh lets concurrent writes share one read.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -13,8 +14,6 @@ import (
 // replies give it at any later time, with no common clock. test/model/conflicts checks this rule.
 
 const (
-	// toleratedOldDisks is the number of members that may have lost writes without noticing.
-	toleratedOldDisks = 1
 	// A report dates a write too late by the travel time of its request. After maxReportDelay, new reports may be much better.
 	maxReportDelay = 25 * time.Millisecond
 	// maxReportWait bounds the wait for those.
@@ -24,8 +23,14 @@ const (
 // baseReport is one member's log. The request arrived between the elapsed times sentAt and receivedAt.
 type baseReport struct {
 	slot               cluster.Slot
+	runID              cluster.RunID
 	log                *wire.ReplyLog
 	sentAt, receivedAt time.Duration
+}
+
+// findEntry returns what the member had acknowledged at the elapsed time startedAt, or slightly later.
+func (report *baseReport) findEntry(startedAt time.Duration) (_ wire.Acknowledgements, isExact bool) {
+	return report.log.FindEntry(wire.GetAge(report.sentAt, startedAt))
 }
 
 // baseReports are those of the voting members of one epoch. A member may have several.
@@ -42,6 +47,8 @@ type knownHistory struct {
 	decidedVersion, lastVersion uint64
 	// hashes has at least those of the batches above decidedVersion.
 	hashes []history.Hash
+	// witnesses has those of each batch above decidedVersion.
+	witnesses []cluster.RunIDs
 }
 
 // findCommonVersion returns the version up to which the history of log is certainly this one.
@@ -70,7 +77,7 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 	var lowest [cluster.MemberCount]wire.Acknowledgements
 	var provenVersion, possibleVersion, decidedVersion uint64
 	for _, report := range r {
-		sent, isExact := report.log.FindEntry(wire.GetAge(report.sentAt, startedAt))
+		sent, isExact := report.findEntry(startedAt)
 		// The member may have held a batch that was undone, and whose version a later write has taken.
 		heldVersion, commonVersion := max(sent.Accepted, sent.Certified, sent.Committed), known.findCommonVersion(report.log)
 		possibleVersion = max(possibleVersion, min(heldVersion, max(commonVersion, known.decidedVersion)))
@@ -86,13 +93,12 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 		reporters.Add(report.slot)
 		lowest[report.slot] = sent
 	}
-	bound := min(max(computeBound(reporters, &lowest), decidedVersion), possibleVersion, known.lastVersion)
+	bound := min(computeBound(reporters, &lowest), r.findWitnessedBound(startedAt, known))
+	bound = min(max(bound, decidedVersion), possibleVersion, known.lastVersion)
 	return Base{Version: min(bound, provenVersion), IsUncertain: provenVersion < bound, isSettled: bound <= decidedVersion}
 }
 
 // computeBound returns the highest version that the replies in sent may have decided.
-// A decision needs the Accept replies of fastQuorum members or the certificates of W, and a silent member may have sent either.
-// The slack for old disks on the fast path also covers minFastQuorum.
 func computeBound(reporters cluster.SlotSet, sent *[cluster.MemberCount]wire.Acknowledgements) uint64 {
 	if reporters.Count() < cluster.DataCount {
 		return history.NoBaseVersion
@@ -101,9 +107,26 @@ func computeBound(reporters cluster.SlotSet, sent *[cluster.MemberCount]wire.Ack
 	for slot := range reporters.All() {
 		accepted, certified = append(accepted, sent[slot].Accepted), append(certified, sent[slot].Certified)
 	}
-	slices.Sort(accepted)
-	slices.Sort(certified)
-	return max(accepted[maxOldDiskCount], certified[toleratedCount+toleratedOldDisks])
+	return quorum.FindBaseBound(accepted, certified)
+}
+
+// findWitnessedBound returns the version below the first tentative batch that too many of its witnesses lacked at startedAt.
+// They need no slack for old disks, without which a batch that waits for its seventh member would count as acknowledged.
+func (r baseReports) findWitnessedBound(startedAt time.Duration, known knownHistory) uint64 {
+	for index := range known.witnesses {
+		version := known.decidedVersion + uint64(index) + 1
+		var lacking cluster.SlotSet
+		for _, report := range r {
+			sent, _ := report.findEntry(startedAt)
+			if known.witnesses[index].Has(report.slot, report.runID) && max(sent.Accepted, sent.Certified) < version {
+				lacking.Add(report.slot)
+			}
+		}
+		if (quorum.Absence{WitnessCount: lacking.Count()}).ExcludesWriteQuorum() {
+			return version - 1
+		}
+	}
+	return history.NoBaseVersion
 }
 
 // getReportWait returns how long a write of age waits for further reports.
@@ -111,8 +134,8 @@ func getReportWait(age time.Duration) time.Duration {
 	return min(max(age/2, briefVoteWait), maxReportWait)
 }
 
-// mayGainReport reports whether to wait for a pending member. With more than W reporters, two have lacked any batch that
-// waited for its quorum. A slow member is awaited too, because it may have just resumed.
-func mayGainReport(transport wire.Transport, group *cluster.Group, reporters, pending cluster.SlotSet) bool {
-	return reporters.Count() <= cluster.WriteQuorum && pending&^getGroupHealth(transport, group).getUnresponsive() != 0
+// mayGainReport reports whether to wait for a pending member. Only all four that lacked a batch show that it waited
+// for its seventh member. A slow member is awaited too, because it may have just resumed.
+func mayGainReport(transport wire.Transport, group *cluster.Group, pending cluster.SlotSet) bool {
+	return pending&^getGroupHealth(transport, group).getUnresponsive() != 0
 }

@@ -135,7 +135,6 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	if len(writes)+len(recoveries) == 0 && (len(c.queue) == 0 || !t.needsEmptyBatch()) {
 		return false
 	}
-	absent := health.down | health.slow
 	batch := history.Batch{
 		Format:     t.upgrade.takeBatchFormat(),
 		Version:    t.head.Version + 1,
@@ -145,12 +144,8 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 		Witnesses:  t.witnesses,
 		Undone:     t.undone,
 		Operations: make([]history.Operation, len(writes)),
-		// The extra fragments also keep a certified batch decodable if old disks leave it under K holders.
-		IsWide: absent.Count() < toleratedCount && erasure.IsWideSize(countInlineBytes(writes)),
 	}
-	// A decision includes the ancestors, which a recovery must rebuild unless a certificate covers them.
-	// Beside an absent member, the flag tells other coordinators that the replies to Accept acknowledge nothing.
-	batch.NeedsCertificate = !batch.IsWide || absent != 0 || t.lastNarrowVersion > t.certifiable
+	t.chooseWidth(&batch, countInlineBytes(writes), health.down|health.slow)
 	batch.CoveredVersion = t.certifiable
 	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock)
 	fragments := make([]erasure.WideFragments, 0, len(writes))
@@ -159,15 +154,12 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 			// Every copy of the operation will be above a decided version, unlike a tentative one.
 			s.Operation.KnownVersion, s.KnownVersionFixed = t.decided.Version, true
 		}
-		fragments = encodeInlineBlobs(fragments, s, c.env.IDs, batch.IsWide)
+		fragments = encodeInlineBlobs(fragments, s, c.env.IDs, &batch)
 		batch.Operations[i] = s.Operation
 		if base := &batch.Operations[i].BaseVersion; *base != history.NoBaseVersion {
 			// A base version from a read exceeds the head only if the ballot is lost.
 			*base = min(*base, t.head.Version)
 		}
-	}
-	if !batch.IsWide {
-		t.lastNarrowVersion = batch.Version
 	}
 	mayNotFit := len(fragments) == 0 && isInEachQuorum(t.getPossiblyFull(), health.getUnresponsive()) &&
 		slices.ContainsFunc(writes, (*Submission).isRefusable)
@@ -180,15 +172,6 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	entry.submissions, t.undone = slices.Concat(writes, recoveries), nil
 	c.extendCertifiable(t)
 	return true
-}
-
-func countInlineBytes(writes []*Submission) (byteCount int64) {
-	for _, s := range writes {
-		for _, payload := range s.Payloads {
-			byteCount += int64(len(payload))
-		}
-	}
-	return byteCount
 }
 
 // dequeueSubmissions takes one batch from the queue. It stops at a submission that needs a later term.
@@ -244,16 +227,14 @@ func (c *Coordinator) extendCertifiable(t *term) {
 	}
 }
 
-// decideBatches acknowledges the batches up to the last one that fastQuorum members accepted, or W certified.
+// decideBatches acknowledges the batches up to the last one that its fast quorum accepted, or W certified.
 func (c *Coordinator) decideBatches(t *term) {
 	c.extendCertifiable(t)
 	undecided := t.getUndecided()
 	for ; len(undecided) > 0; undecided = undecided[:len(undecided)-1] {
 		entry := undecided[len(undecided)-1]
 		version := entry.batch.Version
-		// A kept batch has the witnesses of another ballot.
-		allowsFastPath := !entry.batch.NeedsCertificate && entry.batch.Ballot == t.ballot
-		if (allowsFastPath && t.getAcceptors(version).Count() >= fastQuorum) || t.getCertifiers(version).Count() >= cluster.WriteQuorum {
+		if t.getAcceptors(version).Count() >= t.getFastQuorum(entry) || t.getCertifiers(version).Count() >= cluster.WriteQuorum {
 			break
 		}
 	}

@@ -7,7 +7,8 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// formatUpgrade selects the batches of a term that raise the allocation's format, at most one for each format.
+// formatUpgrade selects the format of a term's batches. Only one has format 4, so that earlier clients can parse the others.
+// Cluster version 5 refuses those clients, so each batch then has format 5.
 //
 // One offer proves that every node can apply that format. WriteQuorum offers also prove that the cluster version
 // survives a recovery of the controllers, which hears all but five nodes. The coordinator's own map proves only the former.
@@ -26,7 +27,7 @@ func (u *formatUpgrade) takeBatchFormat() history.Format {
 	offers := u.offers
 	slices.Sort(offers[:])
 	format := offers[cluster.MemberCount-cluster.WriteQuorum]
-	if format <= max(u.sentFormat, history.BaseFormat) {
+	if format < 5 && format <= max(u.sentFormat, history.BaseFormat) {
 		return history.BaseFormat
 	}
 	u.sentFormat = format

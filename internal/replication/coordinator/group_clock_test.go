@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -43,7 +44,7 @@ func TestGroupTimeIgnoresThreeWrongClocks(t *testing.T) {
 		for index, message := range client.takeMessages(wire.KindFetchTime, slots) {
 			reply := message.reply.(*wire.FetchTimeReply)
 			reply.WallTime = correctTime
-			if index < toleratedCount {
+			if index < quorum.ToleratedCount {
 				reply.WallTime += int64(clockError)
 			}
 			message.done(nil)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/taskqueue"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -82,14 +83,14 @@ func (r *timeRead) askMember(slot cluster.Slot, node cluster.NodeID) {
 
 // hasFasterClock reports whether a sampled clock is certainly ahead of the fourth-lowest, so that further samples can raise the result.
 func (r *timeRead) hasFasterClock() bool {
-	return slices.Max(r.clock.sortOffsets(&r.clock.minOffsets)) > r.clock.sortOffsets(&r.clock.maxOffsets)[toleratedCount]
+	return slices.Max(r.clock.sortOffsets(&r.clock.minOffsets)) > r.clock.sortOffsets(&r.clock.maxOffsets)[quorum.ToleratedCount]
 }
 
 // endWithSamples takes the fourth-lowest clock, or the fourth-highest if that is later. Three wrong clocks cannot lower it, nor raise it
 // among seven. Among ten, it is at least the median of any write quorum, which dates a batch.
 func (r *timeRead) endWithSamples() {
 	offsets := r.clock.sortOffsets(&r.clock.maxOffsets)
-	r.endRead(offsets[max(toleratedCount, len(offsets)-1-toleratedCount)]+int64(r.startedAt), nil)
+	r.endRead(offsets[max(quorum.ToleratedCount, len(offsets)-1-quorum.ToleratedCount)]+int64(r.startedAt), nil)
 }
 
 func (r *timeRead) endRead(unixNanoseconds int64, err error) {

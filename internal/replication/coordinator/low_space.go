@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -21,7 +22,7 @@ const (
 
 // isInEachQuorum reports whether each write quorum without the unresponsive members includes one of full.
 func isInEachQuorum(full, unresponsive cluster.SlotSet) bool {
-	return full != 0 && (full|unresponsive).Count() > toleratedCount
+	return full != 0 && (full|unresponsive).Count() > quorum.ToleratedCount
 }
 
 // getPossiblyFull returns the members that are low on space and, if there is one, those that have not reported theirs.

@@ -21,7 +21,7 @@ func (s *scenario) requireUndecidable(slots string) {
 
 // storeEarlierFastPathWrite leaves a write on eight receivers, which a coordinator of an earlier release has then acknowledged.
 func (s *scenario) storeEarlierFastPathWrite(receivers, path, content string) {
-	require.Len(s.t, receivers, minFastQuorum)
+	require.Len(s.t, receivers, len(firstEight))
 	s.startWrite(receivers, path, content)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -18,11 +19,9 @@ const (
 	longVoteWait = time.Second
 	// minWriteTime remains for the batch after a quorum has formed just before the timeout.
 	minWriteTime = 250 * time.Millisecond
-	// toleratedCount members may be missing from a write quorum.
-	toleratedCount = cluster.MemberCount - cluster.WriteQuorum
 )
 
-var errCutOff = fmt.Errorf("%w: more than %d of its nodes do not answer the coordinator", wire.ErrUnavailable, toleratedCount)
+var errCutOff = fmt.Errorf("%w: more than %d of its nodes do not answer the coordinator", wire.ErrUnavailable, quorum.ToleratedCount)
 
 // preparation collects the replies to Prepare.
 type preparation struct {
@@ -39,8 +38,7 @@ type preparation struct {
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
 	// reportDeadline, unless 0, ends the wait of shouldAwaitReports.
-	reportDeadline  time.Duration
-	promptReporters cluster.SlotSet
+	reportDeadline time.Duration
 	// plan and planError are the verdict on the present votes.
 	plan      *recoveryPlan
 	planError error
@@ -50,12 +48,12 @@ func (p *preparation) getAnswered() cluster.SlotSet { return p.voting | p.joinin
 
 // mustYield is also true if a quorum would promise, but a contender of higher rank is about to take those promises.
 func (p *preparation) mustYield(self wire.Home) bool {
-	return p.held.Count() > toleratedCount || (p.held != 0 && p.holder.Outranks(self))
+	return p.held.Count() > quorum.ToleratedCount || (p.held != 0 && p.holder.Outranks(self))
 }
 
 // selectVotes includes the truncated members only if the others can never be K. Each waits for the decision of its tail.
 func (p *preparation) selectVotes() (votes []*vote, joiningCount int) {
-	if p.joining.Count() <= maxLostCount {
+	if p.joining.Count() <= quorum.MaxLostCount {
 		return p.votes, p.joining.Count()
 	}
 	return slices.Concat(p.votes, p.truncatedVotes), p.joining.Count() - len(p.truncatedVotes)
@@ -138,7 +136,7 @@ func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
 
 // refuseWithoutQuorum ends the submissions for which waiting for stallTimeout is pointless.
 func (c *Coordinator) refuseWithoutQuorum(t *term) {
-	if getGroupHealth(c.env.Transport, t.group).getUnresponsive().Count() > toleratedCount {
+	if getGroupHealth(c.env.Transport, t.group).getUnresponsive().Count() > quorum.ToleratedCount {
 		c.failQueued(func(s *Submission) error {
 			if s.isMovable(c.now) {
 				return errCutOff
@@ -158,10 +156,10 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 		})
 	}
 	// Every member's reply is awaited, because an earlier Accept counts as exposed until it is denied too.
-	if t.errors.getDenied().Count() > toleratedCount && selectHealthy(c.env.Transport, t.group, t.prepare.pending) == 0 {
+	if t.errors.getDenied().Count() > quorum.ToleratedCount && selectHealthy(c.env.Transport, t.group, t.prepare.pending) == 0 {
 		c.failQueued(func(*Submission) error { return wire.ErrPermission })
 	}
-	if t.errors.getUnreachable().Count() > toleratedCount && c.waitUntil(t.prepare.startedAt+refusalDelay/4) {
+	if t.errors.getUnreachable().Count() > quorum.ToleratedCount && c.waitUntil(t.prepare.startedAt+refusalDelay/4) {
 		var cause error
 		c.failQueued(func(s *Submission) error {
 			if s.MayBeApplied() || !c.waitUntil(s.submittedAt+refusalDelay) {
@@ -205,7 +203,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 	c.scheduleRetry()
 	// A ballot that cannot reach a quorum would only fence a coordinator that can. The other calls find out when that changes.
 	p.withheld = 0
-	if unresponsive := getGroupHealth(c.env.Transport, t.group).getUnresponsive(); unresponsive.Count() > toleratedCount {
+	if unresponsive := getGroupHealth(c.env.Transport, t.group).getUnresponsive(); unresponsive.Count() > quorum.ToleratedCount {
 		p.withheld = slots &^ unresponsive
 	}
 	slots &^= p.withheld
@@ -218,7 +216,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 			defer c.endEvent()
 			c.unanswered.recordReply(slot)
 			if err == nil {
-				t.evidence.reports.addReport(baseReport{slot: slot, log: new(reply.Log), sentAt: sentAt, receivedAt: c.now})
+				t.evidence.reports.addReport(baseReport{slot: slot, runID: reply.RunID, log: new(reply.Log), sentAt: sentAt, receivedAt: c.now})
 				t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
 			}
 			if c.term == t && !t.isActive() {

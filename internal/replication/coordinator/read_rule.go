@@ -5,6 +5,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -49,7 +50,7 @@ func (r *readRule) addReply(slot cluster.Slot, reply *wire.ReadReply) {
 		}
 	}
 	r.candidates = slices.DeleteFunc(r.candidates, func(candidate wire.TentativeBatch) bool {
-		if r.findAbsence(candidate).excludesDecision() {
+		if r.findAbsence(candidate).ExcludesDecision() {
 			return true
 		}
 		if candidate.Version <= r.decidedVersion {
@@ -83,10 +84,10 @@ func (r *readRule) collectCandidates() {
 }
 
 // findAbsence omits the members that have committed the version, because that may be this batch.
-func (r *readRule) findAbsence(batch wire.TentativeBatch) (absent absence) {
+func (r *readRule) findAbsence(batch wire.TentativeBatch) (absent quorum.Absence) {
 	for slot := range r.replied.All() {
 		if reply := r.replies[slot]; reply.Committed < batch.Version && !slices.Contains(reply.Tentative, batch) {
-			absent.addMember(isWitness(&batch.Witnesses, slot, reply.RunID))
+			absent.AddMember(isWitness(&batch.Witnesses, slot, reply.RunID))
 		}
 	}
 	return absent

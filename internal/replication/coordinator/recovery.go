@@ -9,6 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -212,7 +213,7 @@ func planWithoutDamagedVotes(full *recoveryPlan, votes []*vote, joiningCount int
 	if err != nil || !plan.hasFragments() {
 		return nil, errTooFewFragments
 	}
-	// That verdict assumes at most maxLostCount losses, and a wrong checksum may be transient. W holders have had
+	// That verdict assumes at most quorum.MaxLostCount losses, and a wrong checksum may be transient. W holders have had
 	// the fragments that a certificate requires, so a batch that may be acknowledged stays, and repair rebuilds it if it can.
 	for index, kept := range slices.Backward(full.kept) {
 		if kept.batch.Version > plan.base.Version+uint64(len(plan.kept)) &&
@@ -229,9 +230,9 @@ func chooseChild(votes []*vote, joiningCount int, highest *vote, parent history.
 		absent := findAbsence(votes, tail[0].batch)
 		if highest.certificate.Ballot != tail[0].batch.Ballot {
 			// A recovery has kept the batch, and may have decided it with other runs.
-			absent.witnessCount = 0
+			absent.WitnessCount = 0
 		}
-		if !absent.excludesDecision() {
+		if !absent.ExcludesDecision() {
 			return tail[0].batch
 		}
 	}
@@ -267,26 +268,20 @@ func findLatestTail(votes []*vote, parent history.Head) (latest []heldBatch) {
 // mayHaveTakenFastPath reports whether the coordinator of batch may have acknowledged it without a certificate.
 func mayHaveTakenFastPath(votes []*vote, joiningCount int, batch *history.SealedBatch) bool {
 	absent := findAbsence(votes, batch)
-	switch {
-	case batch.NeedsCertificate:
-		return false
-	case !batch.IsWide:
-		return !absent.excludesNarrowFastPath(joiningCount)
-	}
-	return !absent.excludesFastPath(joiningCount)
+	return !batch.NeedsCertificate && !absent.ExcludesFastPath(batch.GetWidth(), len(votes)-absent.MemberCount, joiningCount)
 }
 
-func findAbsence(votes []*vote, batch *history.SealedBatch) (absent absence) {
+func findAbsence(votes []*vote, batch *history.SealedBatch) (absent quorum.Absence) {
 	for _, v := range votes {
 		if v.findBatch(batch) == nil {
-			absent.addMember(isWitness(&batch.Witnesses, v.slot, v.runID))
+			absent.AddMember(isWitness(&batch.Witnesses, v.slot, v.runID))
 		}
 	}
 	return absent
 }
 
 func countHolders(votes []*vote, batch *history.SealedBatch) int {
-	return len(votes) - findAbsence(votes, batch).memberCount
+	return len(votes) - findAbsence(votes, batch).MemberCount
 }
 
 // rebuildFragments returns all fragments of the batch's inline blobs, or nil if any blob has fewer than K.
@@ -304,7 +299,7 @@ func rebuildFragments(votes []*vote, batch *history.SealedBatch) []erasure.WideF
 		}
 	}
 	for i, blob := range batch.InlineBlobs {
-		if erasure.RebuildWide(blob.ID, &fragments[i], int(blob.Size)) != nil {
+		if erasure.RebuildWide(blob.ID, &fragments[i], int(blob.Size), batch.IsTriple) != nil {
 			return nil
 		}
 	}

@@ -39,6 +39,8 @@ type scenario struct {
 	wallTime time.Time
 	// logClock, unless nil, dates the members' logs. Otherwise every reply precedes every write.
 	logClock wire.Clock
+	// clusterVersion is that of every member. With 0, they offer no format.
+	clusterVersion wire.Version
 }
 
 type testMember struct {
@@ -340,6 +342,7 @@ func (c *testClient) deliverMessage(message *testMessage) {
 	case wire.KindPrepare:
 		request := decodeRequest[wire.Prepare](t, message)
 		prepared := member.replica.Prepare(request)
+		prepared.OfferedFormat = member.replica.GetOfferedFormat(c.scenario.clusterVersion)
 		if reply = prepared; prepared.Promised == request.Ballot {
 			prepared.Log = member.replica.GetReplyLog(c.scenario.recordReplies(), request.LogAge)
 		}

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
+
+// certifiedContent is too large for one round, so its recovery takes three.
+var certifiedContent = strings.Repeat("c", 200<<10)
 
 func startSlowCluster(t *testing.T, roundTime time.Duration, downNodes ...cluster.NodeID) (*nodetest.Cluster, *nodetest.Client) {
 	c := nodetest.NewCluster(t, 1)
@@ -32,11 +36,11 @@ func readFile(t *testing.T, c *nodetest.Cluster, allocation cluster.AllocationID
 }
 
 // startWrites returns halfway through the first Accept of an endless sequence of puts.
-func startWrites(t *testing.T, c *nodetest.Cluster, writer *nodetest.Client) {
+func startWrites(t *testing.T, c *nodetest.Cluster, writer *nodetest.Client, content string) {
 	var submitNextPut func(history.Result, error)
 	submitNextPut = func(_ history.Result, err error) {
 		require.NoError(t, err)
-		writer.Coordinator.Submit(writer.MakePut("file", "second"), submitNextPut)
+		writer.Coordinator.Submit(writer.MakePut("file", content), submitNextPut)
 	}
 	submitNextPut(history.Result{}, nil)
 	c.Clock.Advance(c.ExtraLatency / 2)
@@ -48,7 +52,7 @@ func TestReadWaitsForAWriterWithSlowRounds(t *testing.T) {
 	} {
 		c, writer := startSlowCluster(t, roundTime, downNodes...)
 		prepareCount := c.RequestCounts[wire.KindPrepare]
-		startWrites(t, c, writer)
+		startWrites(t, c, writer, "second")
 		_, err := readFile(t, c, writer.Allocation)
 		require.NoError(t, err, "roundTime=%v", roundTime)
 		require.Equal(t, prepareCount, c.RequestCounts[wire.KindPrepare], "roundTime=%v", roundTime)
@@ -57,7 +61,7 @@ func TestReadWaitsForAWriterWithSlowRounds(t *testing.T) {
 
 func TestReadOutlastsItsRecoveryWithSlowRounds(t *testing.T) {
 	c, writer := startSlowCluster(t, 800*time.Millisecond, 1, 2, 3)
-	startWrites(t, c, writer)
+	startWrites(t, c, writer, "second")
 	writer.Kill()
 	_, err := readFile(t, c, writer.Allocation)
 	require.NoError(t, err)
@@ -65,7 +69,7 @@ func TestReadOutlastsItsRecoveryWithSlowRounds(t *testing.T) {
 
 func TestSlowRoundsDoNotDelayTheRefusalOfAReadWithoutAWriteQuorum(t *testing.T) {
 	c, writer := startSlowCluster(t, time.Second)
-	startWrites(t, c, writer)
+	startWrites(t, c, writer, "second")
 	writer.Kill()
 	c.KillNodes(1, 2, 3, 4)
 	duration, err := readFile(t, c, writer.Allocation)
@@ -76,7 +80,7 @@ func TestSlowRoundsDoNotDelayTheRefusalOfAReadWithoutAWriteQuorum(t *testing.T) 
 // See journal/bugs/read-beside-slow-rounds.md.
 func TestKnownBugRecoveriesPreemptEachOtherIfEachRoundTakesSeconds(t *testing.T) {
 	c, writer := startSlowCluster(t, 1500*time.Millisecond, 1, 2, 3)
-	startWrites(t, c, writer)
+	startWrites(t, c, writer, certifiedContent)
 	writer.Kill()
 	_, err := readFile(t, c, writer.Allocation)
 	require.ErrorIs(t, err, wire.ErrUnavailable, "the bug no longer shows")
@@ -90,7 +94,7 @@ func TestKnownBugReadTimesOutDuringItsRecoveryWithRoundsOfTwoSeconds(t *testing.
 		c.DropRequest = func(sender *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
 			return request.GetKind() == wire.KindPrepare && sender.ID != 0
 		}
-		startWrites(t, c, writer)
+		startWrites(t, c, writer, certifiedContent)
 		writer.Kill()
 		_, err := readFile(t, c, writer.Allocation)
 		require.ErrorIs(t, err, expectedErr, "roundTime=%v", roundTime)

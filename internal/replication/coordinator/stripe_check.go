@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -209,7 +210,7 @@ func (k *stripeCheck) recordStatus(r *checkRound, slot cluster.Slot, status wire
 	if status == wire.StatusNotMember {
 		k.env.Directory.RequestRefresh()
 	}
-	if r.errors.getDenied().Count() > toleratedCount {
+	if r.errors.getDenied().Count() > quorum.ToleratedCount {
 		k.err = wire.ErrPermission
 	}
 }

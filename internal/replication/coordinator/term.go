@@ -48,8 +48,6 @@ type term struct {
 	certifiable uint64
 	// fastPathLimit is the last version that is kept from an earlier ballot, or needs no certificate.
 	fastPathLimit uint64
-	// lastNarrowVersion is the last batch that the term sends without extra fragments.
-	lastNarrowVersion uint64
 	// recoveryVersion is that of the first batch created under the ballot.
 	recoveryVersion uint64
 	// conflictVersion is the last batch of the term with a conflict, and settingsVersion the last that may change the settings.
@@ -215,22 +213,6 @@ func (e *chainEntry) getResults() []history.Result {
 		return nil
 	}
 	return slices.MaxFunc(e.outcomes, func(a, b countedOutcome) int { return a.replyCount - b.replyCount }).Results
-}
-
-// encodeInlineBlobs gives the operation's inline blobs new IDs, so that collecting
-// an undone or repeated copy of the operation never touches the copy that is applied.
-func encodeInlineBlobs(fragments []erasure.WideFragments, s *Submission, ids *cluster.IDSource, isWide bool) []erasure.WideFragments {
-	for i, blob := range s.Operation.AssignInlineBlobs(ids.NewInlineID) {
-		var encoded erasure.WideFragments
-		if isWide {
-			encoded = erasure.EncodeWide(blob.ID, s.Payloads[i])
-		} else {
-			narrow := erasure.Encode(blob.ID, 0, s.Payloads[i])
-			copy(encoded[:], narrow[:])
-		}
-		fragments = append(fragments, encoded)
-	}
-	return fragments
 }
 
 // assertOrder stops a coordinator that would certify a batch that it lacks, or has decided one that it could not certify.

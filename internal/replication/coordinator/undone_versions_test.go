@@ -107,12 +107,13 @@ func TestKeptBatchDoesNotInheritTheRepliesToAnUndoneOne(t *testing.T) {
 	crashed := s.newClient()
 	crashed.putEmpty("crashed")
 	crashed.prepare(allMembers)
-	crashed.deliver(wire.KindAccept, "012")
+	crashed.deliver(wire.KindAccept, "0123")
 	origin, other := s.newClient(), s.newClient()
 	slow := s.beginSlowPut(origin)
 	other.putEmpty("x")
 	other.prepare(lastSeven)
-	other.deliver(wire.KindAccept, lastSeven)
+	// Four witnesses that lack this batch would exclude it without any hash.
+	other.deliver(wire.KindAccept, "456789")
 
 	write := origin.submit(slow)
 	origin.run(firstSeven)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 )
 
 // Hash is the SHA-256 of an encoded batch. It covers the parent's hash, and so the whole history.
@@ -49,6 +50,8 @@ type Batch struct {
 	NeedsCertificate bool
 	// IsWide means that each member gets two fragments of each inline blob. Without it, only earlier releases took the fast path.
 	IsWide bool
+	// IsTriple, with IsWide, means that each member gets three. It needs Format 5.
+	IsTriple bool
 	// CoveredVersion is that of the certificate at the batch's creation, which a higher ballot may replace on the holders.
 	CoveredVersion uint64
 	// Time is the coordinator's estimate of the time, in Unix nanoseconds. No safety rule depends on it.
@@ -60,6 +63,20 @@ type Batch struct {
 	IsTimeVerified bool
 }
 
+// GetWidth returns the number of fragments of each inline blob that the batch's own ballot sends to a member.
+func (b *Batch) GetWidth() quorum.Width {
+	switch {
+	case b.IsTriple:
+		return quorum.Triple
+	case b.IsWide:
+		return quorum.Double
+	}
+	return quorum.Narrow
+}
+
+// IsDecidedByWriteQuorum reports whether the Accepts of W members decide the batch, under its own ballot.
+func (b *Batch) IsDecidedByWriteQuorum() bool { return b.IsTriple && !b.NeedsCertificate }
+
 func (b *Batch) codeHeader(c *codec.Codec) {
 	fields := c.BeginTagged()
 	fields.CodeUint(1, &b.Format)
@@ -67,6 +84,9 @@ func (b *Batch) codeHeader(c *codec.Codec) {
 	fields.CodeFlag(3, &b.NeedsCertificate)
 	fields.CodeFlag(4, &b.IsWide)
 	fields.CodeUint(5, &b.CoveredVersion)
+	if c.HasVersion(5) {
+		fields.CodeFlag(70, &b.IsTriple)
+	}
 	fields.End()
 	codec.Uint(c, &b.Version)
 	b.Parent.Code(c)
@@ -149,6 +169,9 @@ func (b *SealedBatch) validate() error {
 	}
 	if b.Format != 0 && (b.Format < BaseFormat || b.Format > CurrentFormat) {
 		return fmt.Errorf("format is %d, and this release reads formats up to %d", b.Format, CurrentFormat)
+	}
+	if b.IsTriple && (!b.IsWide || b.Format < 5) {
+		return fmt.Errorf("width 3 needs a wide batch of format 5, but wide is %t and the format is %d", b.IsWide, b.Format)
 	}
 	if err := checkLimit("operation count", len(b.Operations), MaxBatchOperations); err != nil {
 		return err

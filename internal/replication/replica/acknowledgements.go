@@ -52,6 +52,11 @@ type unsentReply struct {
 func (r *Replica) getStoredAcknowledgements() (stored wire.Acknowledgements, isVoting bool) {
 	head, committed := r.GetHead(), r.GetCommitted().Version
 	stored = wire.Acknowledgements{Accepted: head.Version, Certified: max(r.header.Certificate.Version, committed), Committed: committed}
+	for index := range r.tail {
+		if batch := r.tail[index].batch; batch.IsDecidedByWriteQuorum() {
+			stored.Certified = max(stored.Certified, batch.Version)
+		}
+	}
 	// Each Accept and Certify stores a certificate, so its ballot is the highest that the member has acknowledged.
 	if limit := &r.replies.fastPath; limit.ballot == r.header.Certificate.Ballot && limit.head == head {
 		stored.Accepted = min(head.Version, max(limit.version, committed))

@@ -14,7 +14,7 @@ func (r *Replica) GetOfferedFormat(clusterVersion wire.Version) history.Format {
 	if len(r.tail) > 0 {
 		format = r.tail[len(r.tail)-1].effects.State.Format
 	}
-	if history.Format(clusterVersion) <= format {
+	if clusterVersion < 5 && history.Format(clusterVersion) <= format {
 		return 0
 	}
 	return history.Format(clusterVersion)

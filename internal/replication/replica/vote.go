@@ -128,7 +128,11 @@ func (r *Replica) areFragmentsValid(batch *history.SealedBatch, payload *wire.Ba
 
 func verifyFragments(batch *history.SealedBatch, slot cluster.Slot, fragments [][]byte) bool {
 	return slices.EqualFunc(batch.InlineBlobs, fragments, func(blob history.Blob, fragment []byte) bool {
-		return len(fragment) == erasure.GetFragmentSize(int(blob.Size)) && erasure.Verify(blob.ID, 0, slot, fragment)
+		size := erasure.GetFragmentSize(int(blob.Size))
+		if erasure.IsExtraSlot(slot) {
+			size = erasure.GetExtraFragmentSize(int(blob.Size), batch.IsTriple)
+		}
+		return len(fragment) == size && erasure.Verify(blob.ID, 0, slot, fragment)
 	})
 }
 

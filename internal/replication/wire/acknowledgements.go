@@ -12,6 +12,7 @@ import (
 // Acknowledgements summarizes the replies to Accept and Certify that a member had sent by some instant.
 // If the member contributed to the decision of a version before then, the field of that decision's path is at least that version.
 type Acknowledgements struct {
+	// Certified also counts the batches that the Accepts of W members decide.
 	Accepted, Certified uint64
 	// Committed was known to be decided.
 	Committed uint64

@@ -31,10 +31,7 @@ func EstimateBatchBytes(batch *history.SealedBatch) (byteCount int) {
 		byteCount += batch.Operations[i].GetEncodedSize()
 	}
 	byteCount = max(byteCount, len(batch.Encoded)) + len(batch.Undone)*cluster.UniqueKeyLength
-	fragmentCount := len(erasure.Fragments{})
-	if batch.IsWide {
-		fragmentCount = len(erasure.WideFragments{})
-	}
+	fragmentCount := cluster.MemberCount * int(batch.GetWidth())
 	for _, blob := range batch.InlineBlobs {
 		byteCount += erasure.GetFragmentSize(int(blob.Size)) * fragmentCount
 	}

@@ -34,7 +34,7 @@ type BatchPayload struct {
 	// Fragments has one element for each inline blob, unless WithoutFragments is set.
 	// In a PrepareReply, a damaged fragment is nil.
 	Fragments [][]byte
-	// ExtraFragments has the second fragment of each of those blobs. An Accept may omit all of them if the batch is not wide.
+	// ExtraFragments has the extra fragment of each of those blobs. An Accept may omit all of them if the batch is not wide.
 	ExtraFragments [][]byte
 }
 
@@ -195,7 +195,7 @@ type AcceptReply struct {
 	Elapsed time.Duration
 	// Outcomes has one element for each batch of an Accept.
 	Outcomes []history.Outcome
-	// OfferedFormat is the cluster version that the member's node has stored, if the member's history has a lower format, and otherwise 0.
+	// OfferedFormat is the cluster version that the member's node has stored, or 0 if that is below 5 and the history has its format.
 	OfferedFormat history.Format
 	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
 	NeedsMember bool

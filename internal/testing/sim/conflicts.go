@@ -31,7 +31,10 @@ type attempt struct {
 }
 
 // memberState is the last version that a member holds, and the last for which it holds a certificate.
-type memberState struct{ held, certified uint64 }
+type memberState struct {
+	held, certified uint64
+	runID           cluster.RunID
+}
 
 // witnessedCall is a request whose reply shows to attempts what was not acknowledged when they began.
 type witnessedCall struct {
@@ -118,6 +121,7 @@ func (c *call) recordMemberState() {
 	}
 	header, state := c.target.disk.getHeader(c.witness.attempts[0].model), &c.witness.state
 	committed := header.State.Head.Version
+	state.runID = c.server.runID
 	state.held = max(state.held, committed+uint64(len(header.TailWithoutFragments)))
 	state.certified = max(state.certified, committed, header.Certificate.Version)
 }
@@ -136,17 +140,21 @@ func (c *call) recordWitness() {
 	}
 }
 
-// isProvenUnacknowledged reports whether the witnesses rule out both paths of a decision of version, even if one has lost
-// a certificate, or two a batch.
-func (a *attempt) isProvenUnacknowledged(version uint64) bool {
-	lackingCount, uncertifiedCount := 0, 0
+// isProvenUnacknowledged reports whether the witnesses rule out each path of a decision of base, an ancestor of batch,
+// even if one has lost a certificate or a batch of width 3, or two another batch. A tentative batch's own witnesses have lost nothing.
+func (a *attempt) isProvenUnacknowledged(batch *history.SealedBatch, base, decidedVersion uint64) bool {
+	lackingCount, uncertifiedCount, lackingRunCount := 0, 0, 0
 	for slot := range a.witnesses.All() {
-		lackingCount += countTrue(a.states[slot].held < version)
-		uncertifiedCount += countTrue(a.states[slot].certified < version)
+		state := a.states[slot]
+		lackingCount += countTrue(state.held < base)
+		uncertifiedCount += countTrue(state.certified < base && (state.held < base || !a.model.hasTripleBatch))
+		lackingRunCount += countTrue(state.held < base && base > decidedVersion &&
+			a.model.findBatch(batch, base).Witnesses.Has(slot, state.runID))
 	}
 	isCertifiable := cluster.MemberCount-uncertifiedCount+1 >= cluster.WriteQuorum
-	allowsFastPath := cluster.MemberCount-lackingCount+2 >= fastQuorum
-	return a.witnesses.Count() >= cluster.DataCount && !allowsFastPath && !isCertifiable
+	allowsFastPath := lackingCount <= 2
+	hasWriteQuorum := cluster.MemberCount-lackingRunCount >= cluster.WriteQuorum
+	return a.witnesses.Count() >= cluster.DataCount && (!hasWriteQuorum || (!allowsFastPath && !isCertifiable))
 }
 
 // checkNewBatch requires that no operation of a batch, which p has just created, can silently replace an overlapping write.
@@ -164,7 +172,7 @@ func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, 
 		var violations []error
 		for _, a := range p.attempts {
 			if a.operation == o {
-				violations = append(violations, a.findLostUpdate(batch, copied.BaseVersion))
+				violations = append(violations, a.findLostUpdate(batch, copied.BaseVersion, decided.Version))
 				isMapUnchanged := a.epoch == m.group.getGroup().Epoch
 				m.sim.markIf(isMapUnchanged && copied.BaseVersion < decided.Version && batch.Ballot != a.ballot, markBaseBelowRecovery)
 			}
@@ -176,21 +184,21 @@ func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, 
 }
 
 // findLostUpdate returns the reason for which base is too high for the attempt's copy in batch, or nil.
-func (a *attempt) findLostUpdate(batch *history.SealedBatch, base uint64) error {
+func (a *attempt) findLostUpdate(batch *history.SealedBatch, base, decidedVersion uint64) error {
 	// The coordinator's own ballot has created the batch at base, and had not decided it when the attempt began.
-	isOwnBatch := base > 0 && base < batch.Version && a.model.findBallot(batch, base) == a.ballot && a.ballot == batch.Ballot
+	isOwnBatch := base > 0 && base < batch.Version && a.model.findBatch(batch, base).Ballot == a.ballot && a.ballot == batch.Ballot
 	if base >= batch.Version || (isOwnBatch && !a.hasFixedBase && base > a.knownVersion) {
 		return errors.New("which its coordinator had not decided when it arrived")
 	}
-	if a.witnessBallot == batch.Ballot && !a.hasFixedBase && a.isProvenUnacknowledged(base) {
+	if a.witnessBallot == batch.Ballot && !a.hasFixedBase && a.isProvenUnacknowledged(batch, base, decidedVersion) {
 		return errors.New("although members showed that it was not acknowledged")
 	}
 	return nil
 }
 
-// findBallot returns the ballot that created the ancestor of batch at version.
-func (m *allocationModel) findBallot(batch *history.SealedBatch, version uint64) cluster.Ballot {
-	return m.batches[m.findAncestor(batch.GetHead(), version).Hash].Ballot
+// findBatch returns the ancestor of batch at version.
+func (m *allocationModel) findBatch(batch *history.SealedBatch, version uint64) *history.SealedBatch {
+	return m.batches[m.findAncestor(batch.GetHead(), version).Hash]
 }
 
 // checkBaseVersion requires that an evaluated operation cannot conflict with a version that was declared before it began.

@@ -21,6 +21,7 @@ const (
 	markPreemption
 	markMemberRecovery
 	markBatchKept
+	markDecidedByWriteQuorum
 	markKeptChainFirst
 	markRollback
 	markSharedBatch
@@ -145,6 +146,7 @@ var markNames = [markCount]string{
 	markAnsweredReads:             "answered reads",
 	markPreemption:                "Prepare preempted",
 	markMemberRecovery:            "Prepare of a member's recovery",
+	markDecidedByWriteQuorum:      "batch decided by 7 Accepts alone",
 	markBatchKept:                 "batch kept by a recovery",
 	markKeptChainFirst:            "long kept chain sent without a new batch",
 	markRollback:                  "rollback record decided",

@@ -38,6 +38,8 @@ type allocationModel struct {
 	declared uint64
 	// widelyStored is the highest version that more than W members have decided.
 	widelyStored uint64
+	// hasTripleBatch means that a batch of width 3 has been sent.
+	hasTripleBatch bool
 	// decidingBallot is the one under which the latest version was decided.
 	decidingBallot cluster.Ballot
 

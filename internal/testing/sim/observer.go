@@ -8,11 +8,9 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
-
-// fastQuorum members decide a batch without a certificate.
-const fastQuorum = cluster.MemberCount
 
 // ballotProgress holds the chain of one ballot, and the versions for which each member has sent a positive reply.
 type ballotProgress struct {
@@ -114,6 +112,7 @@ func (m *allocationModel) parseBatch(encoded []byte) *history.SealedBatch {
 			m.sim.failf("Accept has an invalid batch: %v", err)
 		}
 		m.sim.checkBatchFormat(batch)
+		m.hasTripleBatch = m.hasTripleBatch || batch.IsTriple
 		m.parsed[&encoded[0]], m.batches[batch.Hash] = batch, batch
 	}
 	return batch
@@ -178,7 +177,7 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 	}
 }
 
-// recordVote decides what fastQuorum members have accepted, or W have certified.
+// recordVote decides what its fast quorum has accepted, or W have certified.
 func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 	s := b.model.sim
 	slot, _ := b.model.group.epochs[b.ballot.Epoch].FindSlot(voter.machine.id)
@@ -194,9 +193,16 @@ func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 	slices.Sort(held[:])
 	slices.Sort(certified[:])
 	version := certified[cluster.MemberCount-cluster.WriteQuorum]
-	for accepted := held[cluster.MemberCount-fastQuorum]; accepted > version; accepted-- {
-		if batch := b.model.batches[b.model.findAncestor(b.head, accepted).Hash]; batch.Ballot == b.ballot && !batch.NeedsCertificate {
-			version, b.model.widelyStored = accepted, max(b.model.widelyStored, accepted)
+	for accepted := held[quorum.ToleratedCount]; accepted > min(version, b.model.widelyStored); accepted-- {
+		batch := b.model.batches[b.model.findAncestor(b.head, accepted).Hash]
+		fastQuorum := batch.GetWidth().GetFastQuorum()
+		if batch.Ballot != b.ballot || batch.NeedsCertificate || held[cluster.MemberCount-fastQuorum] < accepted {
+			continue
+		}
+		s.markIf(accepted > version && fastQuorum == cluster.WriteQuorum, markDecidedByWriteQuorum)
+		version = max(version, accepted)
+		if held[quorum.ToleratedCount-1] >= accepted {
+			b.model.widelyStored = max(b.model.widelyStored, accepted)
 		}
 	}
 	b.model.widelyStored = max(b.model.widelyStored, certified[cluster.MemberCount-cluster.WriteQuorum-1])

@@ -4,20 +4,28 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 )
 
 const (
 	memberCount = 10
 	readQuorum  = 6
 	writeQuorum = 7
-	fastQuorum  = memberCount
 )
 
 // variant switches one part of the rule off.
-type variant struct{ keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks bool }
+type variant struct {
+	keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks bool
+	omitsTripleBatches, ignoresWitnesses, trustsRestartedMembers           bool
+}
 
 type batch struct {
-	createdAt int
+	createdAt, ballot int
+	// fastQuorum members decide it under its own ballot. It is writeQuorum at width 3.
+	fastQuorum int
+	// witnesses has the run of each member at createdAt.
+	witnesses [memberCount]int
 }
 
 // chain is a history. Its length is its version.
@@ -33,14 +41,20 @@ func (c chain) countCommon(other chain) (count int) {
 type logEntry struct{ time, accepted, certified, committed int }
 
 type member struct {
-	promised             int
+	promised, run        int
 	history              chain
 	certified, committed int
 	log                  []logEntry
 }
 
-func (m *member) extendLog(now int) {
-	m.log = append(m.log, logEntry{time: now, accepted: len(m.history), certified: max(m.certified, m.committed), committed: m.committed})
+func (c *cluster) extendLog(m *member) {
+	entry := logEntry{time: c.getTime(), accepted: len(m.history), certified: max(m.certified, m.committed), committed: m.committed}
+	for index, held := range m.history {
+		if held.fastQuorum == writeQuorum && !c.omitsTripleBatches {
+			entry.certified = max(entry.certified, index+1)
+		}
+	}
+	m.log = append(m.log, entry)
 }
 
 // term is one ballot. acceptors and certifiers have the slots that replied, for each version.
@@ -53,7 +67,9 @@ type term struct {
 // findDecidable returns the highest version that the term's replies decide, together with those of furtherSlots.
 func (t *term) findDecidable(furtherSlots uint) int {
 	for version := len(t.history); version > 0; version-- {
-		if bits.OnesCount(t.acceptors[version]|furtherSlots) >= fastQuorum || bits.OnesCount(t.certifiers[version]|furtherSlots) >= writeQuorum {
+		last := t.history[version-1]
+		isFast := last.ballot == t.ballot && bits.OnesCount(t.acceptors[version]|furtherSlots) >= last.fastQuorum
+		if isFast || bits.OnesCount(t.certifiers[version]|furtherSlots) >= writeQuorum {
 			return version
 		}
 	}
@@ -73,7 +89,7 @@ type cluster struct {
 func newCluster(seed uint64, rule variant) *cluster {
 	c := &cluster{variant: rule, random: rand.New(rand.NewPCG(seed, 0))}
 	for slot := range c.members {
-		c.members[slot].extendLog(0)
+		c.extendLog(&c.members[slot])
 	}
 	c.startTerm()
 	c.decidedVersions = []int{0}
@@ -130,7 +146,7 @@ func (c *cluster) deliverHistory(t *term, withCertificate bool) {
 				t.certifiers[version], m.certified = t.certifiers[version]|1<<slot, version
 			}
 		}
-		m.extendLog(c.getTime())
+		c.extendLog(m)
 	}
 	if version := t.findDecidable(0); version > len(c.decided) {
 		c.decided = t.history[:version]
@@ -141,7 +157,7 @@ func (c *cluster) commitHistory() {
 	for _, slot := range c.drawSlots(1) {
 		m := &c.members[slot]
 		m.committed = m.history.countCommon(c.decided)
-		m.extendLog(c.getTime())
+		c.extendLog(m)
 	}
 }
 
@@ -149,10 +165,10 @@ func (c *cluster) commitHistory() {
 func (c *cluster) restartMembers() {
 	for _, slot := range c.drawSlots(1) {
 		m := &c.members[slot]
-		if m.log = nil; slot == 0 {
-			*m = member{promised: m.promised}
+		if m.log, m.run = nil, m.run+1; slot == 0 {
+			*m = member{promised: m.promised, run: m.run}
 		}
-		m.extendLog(c.getTime())
+		c.extendLog(m)
 	}
 }
 
@@ -160,7 +176,12 @@ func (c *cluster) runStep() {
 	t := c.terms[max(len(c.terms)-1-c.random.IntN(4)/3, 0)]
 	switch draw := c.random.IntN(20); {
 	case draw < 6:
-		t.history = append(slices.Clip(t.history), &batch{createdAt: c.getTime()})
+		created := &batch{createdAt: c.getTime(), ballot: t.ballot}
+		created.fastQuorum = []quorum.Width{quorum.Double, quorum.Triple, quorum.Triple}[draw%3].GetFastQuorum()
+		for slot := range c.members {
+			created.witnesses[slot] = c.members[slot].run
+		}
+		t.history = append(slices.Clip(t.history), created)
 	case draw < 14:
 		c.deliverHistory(t, draw%2 == 0)
 	case draw < 16:

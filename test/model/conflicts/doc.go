@@ -2,7 +2,9 @@
 //
 // Coordinators create, certify and undo batches, and members restart, in random order. After each step, the rule must give
 // a write of any earlier start time a base version that includes every batch acknowledged by then, unless it reports
-// its uncertainty, and that never includes a batch created later. Recoveries use an oracle, because test/model checks them.
+// its uncertainty, and that never includes a batch created later,
+// or a tentative one that four of its witnesses lacked. Batches have the widths 2 and 3.
+// Recoveries use an oracle, because test/model checks them.
 //
 //	go test ./test/model/conflicts -schedules 1000000
 package conflicts

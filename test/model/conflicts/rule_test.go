@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/replication/quorum"
 )
 
 var scheduleCount = flag.Uint64("schedules", 10_000, "number of random schedules of each variant")
@@ -16,6 +18,7 @@ const stepCount = 60
 var (
 	errFalseConflict  = errors.New("base version omits a batch that was acknowledged before the write began")
 	errMissedConflict = errors.New("base version includes a batch that was created after the write began")
+	errStalledBatch   = errors.New("base version includes a tentative batch that four of its witnesses lacked when the write began")
 )
 
 // findEntry returns the member's state at instant, or false with its earliest state.
@@ -30,12 +33,12 @@ func (m *member) findEntry(instant int) (logEntry, bool) {
 
 // findBase is the rule. The reporters have committed no more than decidedVersion of known.
 func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedVersion int) (version int, isUncertain bool) {
-	var accepted, certified []int
+	var accepted, certified []uint64
 	provenVersion, possibleVersion := 0, 0
 	for _, slot := range reporters {
 		m := &c.members[slot]
 		entry, isExact := m.findEntry(startedAt)
-		accepted, certified = append(accepted, entry.accepted), append(certified, entry.certified)
+		accepted, certified = append(accepted, uint64(entry.accepted)), append(certified, uint64(entry.certified))
 		// Hashes show a common version only from decidedVersion on.
 		commonVersion := m.history.countCommon(known)
 		if commonVersion < decidedVersion {
@@ -49,14 +52,28 @@ func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedV
 			provenVersion = max(provenVersion, min(entry.accepted, commonVersion))
 		}
 	}
-	slices.Sort(accepted)
-	slices.Sort(certified)
-	slack := 1
+	bound := int(quorum.FindBaseBound(accepted, certified))
 	if c.trustsOldDisks {
-		slack = 0
+		bound = int(max(accepted[1], certified[memberCount-writeQuorum]))
 	}
-	bound := min(max(accepted[memberCount-fastQuorum+2*slack], certified[memberCount-writeQuorum+slack]), possibleVersion)
+	for version := bound; version > decidedVersion && !c.ignoresWitnesses; version-- {
+		if version <= len(known) && c.countLackingWitnesses(startedAt, reporters, known, version).ExcludesWriteQuorum() {
+			bound = version - 1
+		}
+	}
+	bound = min(bound, possibleVersion)
 	return min(bound, provenVersion), provenVersion < bound
+}
+
+// countLackingWitnesses counts the reporters whose logs lack version at instant, and that have run since its creation.
+func (c *cluster) countLackingWitnesses(instant int, reporters []int, known chain, version int) (absent quorum.Absence) {
+	for _, slot := range reporters {
+		m := &c.members[slot]
+		if entry, _ := m.findEntry(instant); entry.accepted < version {
+			absent.AddMember(known[version-1].witnesses[slot] == m.run || c.trustsRestartedMembers)
+		}
+	}
+	return absent
 }
 
 // checkWrite applies the rule to a write of a random age. It reports whether the base version was certain.
@@ -69,6 +86,8 @@ func (c *cluster) checkWrite() (isCertain bool, err error) {
 	switch version, isUncertain := c.findBase(startedAt, reporters, known, decidedVersion); {
 	case version > 0 && known[version-1].createdAt > startedAt:
 		return false, errMissedConflict
+	case version > decidedVersion && c.countLackingWitnesses(startedAt, reporters, known, version).WitnessCount > memberCount-writeQuorum:
+		return false, errStalledBatch
 	case !isUncertain && version < c.decidedVersions[startedAt]:
 		return false, errFalseConflict
 	default:
@@ -104,10 +123,13 @@ func TestBaseVersionIsExactOrUncertain(t *testing.T) {
 
 func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 	for rule, expected := range map[variant]error{
-		{keepsUndoneVersions: true}: errMissedConflict,
-		{ignoresHistories: true}:    errMissedConflict,
-		{trustsShortLogs: true}:     errMissedConflict,
-		{trustsOldDisks: true}:      errFalseConflict,
+		{keepsUndoneVersions: true}:    errMissedConflict,
+		{ignoresHistories: true}:       errMissedConflict,
+		{trustsShortLogs: true}:        errMissedConflict,
+		{trustsOldDisks: true}:         errFalseConflict,
+		{omitsTripleBatches: true}:     errFalseConflict,
+		{ignoresWitnesses: true}:       errStalledBatch,
+		{trustsRestartedMembers: true}: errFalseConflict,
 	} {
 		_, err := runSchedules(t, rule)
 		require.ErrorIs(t, err, expected, "%+v", rule)
