@@ -141,6 +141,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | Entry | Decision | Status |
 |---|---|---|
 | [bench-method](bench-method.md) | How benchmarks measure and check | Current |
+| [studio-benchmark](studio-benchmark.md) | How the main job is measured from independent clients | Current |
 | [baseline](baseline.md) | The baseline for speed | Record |
 | [roofline](roofline.md) | The limits of one machine | Record |
 | [throughput](throughput.md) | Throughput on one machine | Record |

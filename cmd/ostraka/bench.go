@@ -20,25 +20,27 @@ import (
 func newBenchCommand() *cobra.Command {
 	config := bench.NewConfig()
 	var profilerAddress string
+	var clients *benchClientsOptions
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Generate load through the Go client or S3, and check every answer",
 		Long: `Generate load through the Go client, or through any S3 server if --endpoints is set, and check every answer.
 The default workload is the studio mix. The exit code is 1 if any answer was wrong.`,
 		Example: "  ostraka bench --duration 60s --allocations 1000\n  ostraka bench --endpoints " +
-			"http://127.0.0.1:9000 --access-key KEY --secret-key SECRET --rate 5000",
+			"http://127.0.0.1:9000 --access-key KEY --secret-key SECRET --rate 5000\n  ostraka bench --clients 200 --rate 500",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := startProfiler(profilerAddress, slog.Default()); err != nil {
 				return err
 			}
 			gctuner.Start(maxHeapHeadroom)
-			return runBench(command, config)
+			return runBench(command, config, clients)
 		},
 	}
 	addBenchTargetFlags(command.Flags(), &config)
 	addBenchWorkloadFlags(command.Flags(), &config)
 	addBenchScheduleFlags(command.Flags(), &config)
+	clients = addBenchClientsFlags(command.Flags())
 	addProfilerFlag(command.Flags(), &profilerAddress)
 	command.AddCommand(&cobra.Command{
 		Use: "merge FILE...", Short: "Combine the --json reports of several generators", Args: cobra.MinimumNArgs(1), RunE: mergeBenchReports,
@@ -90,10 +92,14 @@ func addBenchScheduleFlags(flags *pflag.FlagSet, config *bench.Config) {
 		"RFC 3339 time at which all generators begin the warm-up")
 }
 
-func runBench(command *cobra.Command, config bench.Config) error {
+func runBench(command *cobra.Command, config bench.Config, clients *benchClientsOptions) error {
 	config.AccessKey = cmp.Or(config.AccessKey, os.Getenv("AWS_ACCESS_KEY_ID"))
 	config.SecretKey = cmp.Or(config.SecretKey, os.Getenv("AWS_SECRET_ACCESS_KEY"))
-	err := config.Validate()
+	if clients.isSetUpOnly {
+		// A set-up does not depend on them.
+		config.RunID, config.StartTime = "set-up", time.Now()
+	}
+	err := clients.validateFlags(command.Flags(), &config)
 	if err != nil {
 		return usageError{err}
 	}
@@ -101,6 +107,9 @@ func runBench(command *cobra.Command, config bench.Config) error {
 		if config.ClientConfigPath, err = findConfigPath(command); err != nil {
 			return err
 		}
+	}
+	if clients.config.ClientCount > 0 {
+		return clients.runClients(command, config)
 	}
 	ctx, stop := cancelOnSignal(command.Context())
 	defer stop()
@@ -112,16 +121,31 @@ func runBench(command *cobra.Command, config bench.Config) error {
 }
 
 func mergeBenchReports(command *cobra.Command, paths []string) error {
-	reports := make([]*bench.Report, len(paths))
-	for index, path := range paths {
+	var reports []*bench.Report
+	var clientsReport bench.ClientsReport
+	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return err
 		}
-		reports[index] = new(bench.Report)
-		if err := json.Unmarshal(content, reports[index]); err != nil {
+		report, added := new(bench.Report), new(bench.ClientsReport)
+		if err = json.Unmarshal(content, report); err == nil && bench.IsClientsReport(report.Format) {
+			err = json.Unmarshal(content, added)
+		}
+		if err != nil {
 			return fmt.Errorf("%s is not a report of 'ostraka bench --json': %w", path, err)
 		}
+		if added.Format == 0 {
+			reports = append(reports, report)
+		} else if err := clientsReport.Merge(added); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if len(reports) == 0 {
+		return printBenchReport(command, &clientsReport)
+	}
+	if len(reports) < len(paths) {
+		return errors.New("reports with and without --clients cannot be merged")
 	}
 	merged, err := bench.MergeReports(reports)
 	if err != nil {
@@ -130,11 +154,13 @@ func mergeBenchReports(command *cobra.Command, paths []string) error {
 	return printBenchReport(command, merged)
 }
 
-func printBenchReport(command *cobra.Command, report *bench.Report) error {
+type benchReport interface {
+	WriteText(output io.Writer) error
+	CheckAnswers() error
+}
+
+func printBenchReport(command *cobra.Command, report benchReport) error {
 	var writeErr error
 	err := printResult(command, report, func(output io.Writer) { writeErr = report.WriteText(output) })
-	if report.WrongAnswerCount > 0 {
-		return fmt.Errorf("%d answers were wrong", report.WrongAnswerCount)
-	}
-	return errors.Join(err, writeErr)
+	return errors.Join(report.CheckAnswers(), err, writeErr)
 }

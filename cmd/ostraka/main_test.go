@@ -63,6 +63,11 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 		"dev up --nodes 9":                          "below 10",
 		"dev up --port-base 65530":                  "65535",
 		"node --name a":                             "required flag",
+		"bench --clients 0 --rate 1":                "client count",
+		"bench --clients 9":                         "--rate or --phases",
+		"bench --clients 9 --rate 1 --keys 2":       "--keys does not apply",
+		"bench --clients 9 --set-up-only":           "--keys-file",
+		"bench --mounts 2":                          "requires --clients",
 		"bench --concurrency 0":                     "concurrency",
 		"bench --pprof-listen :6060":                "loopback",
 	} {

@@ -1,11 +1,8 @@
 package bench
 
 import (
-	"errors"
 	"sync"
 	"time"
-
-	"github.com/picoleta/ostraka/client"
 )
 
 // recorder builds a Report from concurrent workers.
@@ -26,7 +23,7 @@ func newRecorder(config *Config) *recorder {
 func (r *recorder) recordUntimed(result outcome) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.countFailure(&Statistics{}, result.err)
+	r.report.countFailure(result.err)
 }
 
 // recordTimed records an operation of the load, which ends now.
@@ -41,46 +38,16 @@ func (r *recorder) recordTimed(operation Operation, intendedTime, sendTime time.
 	}
 	index, found := r.findWindow(intendedTime)
 	if !found {
-		r.countFailure(&Statistics{}, result.err)
+		r.report.countFailure(result.err)
 		return
 	}
-	statistics, latency := &r.windows[index][operation], endTime.Sub(intendedTime)
-	if r.countFailure(statistics, result.err) {
-		latency = max(latency, r.config.Timeout)
-	} else if result.isAbsent && result.err == nil {
-		statistics.AbsentCount++
-	}
-	statistics.Count++
-	statistics.RetryCount += int64(result.retryCount)
-	statistics.Latency.recordDuration(latency)
+	r.windows[index][operation].addOutcome(result, r.report.countFailure(result.err), endTime.Sub(intendedTime), r.config.Timeout)
 	r.report.SendDelay.recordDuration(sendTime.Sub(intendedTime))
 }
 
 func (r *recorder) findWindow(instant time.Time) (int, bool) {
 	offset := instant.Sub(r.config.StartTime) - r.config.WarmUp
 	return int(offset / r.config.Window), offset >= 0 && offset < r.config.Duration
-}
-
-// countFailure counts err, and reports whether the operation got no answer.
-func (r *recorder) countFailure(statistics *Statistics, err error) bool {
-	if err == nil {
-		return false
-	}
-	if wrong, isViolation := errors.AsType[*violation](err); isViolation {
-		statistics.WrongAnswerCount++
-		r.report.WrongAnswerCount++
-		r.report.WrongAnswersByKind[string(wrong.kind)]++
-		r.report.WrongAnswerExamples = appendExamples(r.report.WrongAnswerExamples, err.Error())
-		return false
-	}
-	if errors.Is(err, client.ErrConflict) {
-		statistics.ConflictCount++
-		return false
-	}
-	statistics.ErrorCount++
-	r.report.ErrorCount++
-	r.report.ErrorExamples = appendExamples(r.report.ErrorExamples, err.Error())
-	return true
 }
 
 // finishReport is called once, after the workers have stopped.

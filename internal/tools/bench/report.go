@@ -4,15 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"text/tabwriter"
 	"time"
 )
 
 const (
-	reportFormat    = 1
-	maxExampleCount = 10
+	reportFormat = 1
 	// allOperations is the key of the sum in Interval.Operations.
 	allOperations = "all"
 )
@@ -28,12 +25,8 @@ type Report struct {
 	// SendDelay is the time from intended to actual send in an open loop. Latencies include it.
 	SendDelay Histogram `json:"send_delay"`
 
-	// The counts and examples below also cover the preload, the warm-up and the final listing of all written directories.
-	WrongAnswerCount    int64            `json:"wrong_answer_count"`
-	WrongAnswersByKind  map[string]int64 `json:"wrong_answers_by_kind,omitempty"`
-	WrongAnswerExamples []string         `json:"wrong_answer_examples,omitempty"`
-	ErrorCount          int64            `json:"error_count"`
-	ErrorExamples       []string         `json:"error_examples,omitempty"`
+	// Failures also covers the preload, the warm-up and the final listing of all written directories.
+	Failures
 }
 
 // Interval holds the statistics of a span of time, by operation name and under "all".
@@ -62,15 +55,38 @@ type Statistics struct {
 	Latency Histogram `json:"latency"`
 }
 
-// add merges other into the statistics of name. rateWeight is the share of this interval that other covers.
-func (i *Interval) add(name string, other *Statistics, rateWeight float64) {
+// addOutcome counts an operation that was due in the interval.
+func (s *Statistics) addOutcome(result outcome, class outcomeClass, latency, timeout time.Duration) {
+	switch {
+	case class == outcomeWrong:
+		s.WrongAnswerCount++
+	case class == outcomeConflict:
+		s.ConflictCount++
+	case class == outcomeError:
+		s.ErrorCount++
+		latency = max(latency, timeout)
+	case result.isAbsent:
+		s.AbsentCount++
+	}
+	s.Count++
+	s.RetryCount += int64(result.retryCount)
+	s.Latency.recordDuration(latency)
+}
+
+// getStatistics adds empty statistics for name if the interval has none.
+func (i *Interval) getStatistics(name string) *Statistics {
 	if i.Operations == nil {
 		i.Operations = map[string]*Statistics{}
 	}
 	if i.Operations[name] == nil {
 		i.Operations[name] = &Statistics{}
 	}
-	sum := i.Operations[name]
+	return i.Operations[name]
+}
+
+// add merges other into the statistics of name. rateWeight is the share of this interval that other covers.
+func (i *Interval) add(name string, other *Statistics, rateWeight float64) {
+	sum := i.getStatistics(name)
 	sum.OperationsPerSecond += other.OperationsPerSecond * rateWeight
 	sum.MiBPerSecond += other.MiBPerSecond * rateWeight
 	sum.Count += other.Count
@@ -83,25 +99,23 @@ func (i *Interval) add(name string, other *Statistics, rateWeight float64) {
 }
 
 func newReport(config *Config) *Report {
-	report := &Report{
-		Format: reportFormat, Total: Interval{DurationSeconds: config.Duration.Seconds()}, WrongAnswersByKind: map[string]int64{},
+	return &Report{
+		Format: reportFormat, Total: Interval{DurationSeconds: config.Duration.Seconds()},
+		Windows: makeWindows(0, config.Duration, config.Window),
 	}
-	for start := time.Duration(0); start < config.Duration; start += config.Window {
-		report.Windows = append(report.Windows, Interval{
-			StartSeconds: start.Seconds(), DurationSeconds: min(config.Window, config.Duration-start).Seconds(),
-		})
+}
+
+func makeWindows(start, end, length time.Duration) (windows []Interval) {
+	for ; start < end; start += length {
+		windows = append(windows, Interval{StartSeconds: start.Seconds(), DurationSeconds: min(length, end-start).Seconds()})
 	}
-	return report
+	return windows
 }
 
 // addToWindow merges statistics into a window and into the total.
 func (r *Report) addToWindow(index int, name string, statistics *Statistics) {
 	r.Windows[index].add(name, statistics, 1)
 	r.Total.add(name, statistics, r.Windows[index].DurationSeconds/r.Total.DurationSeconds)
-}
-
-func appendExamples(examples []string, added ...string) []string {
-	return append(examples, added[:min(len(added), maxExampleCount-len(examples))]...)
 }
 
 // MergeReports combines the reports of generators that ran side by side.
@@ -118,13 +132,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 			}
 		}
 		merged.SendDelay.mergeHistogram(&report.SendDelay)
-		merged.WrongAnswerCount += report.WrongAnswerCount
-		for kind, count := range report.WrongAnswersByKind {
-			merged.WrongAnswersByKind[kind] += count
-		}
-		merged.WrongAnswerExamples = appendExamples(merged.WrongAnswerExamples, report.WrongAnswerExamples...)
-		merged.ErrorCount += report.ErrorCount
-		merged.ErrorExamples = appendExamples(merged.ErrorExamples, report.ErrorExamples...)
+		merged.mergeFailures(&report.Failures)
 	}
 	return merged, nil
 }
@@ -172,13 +180,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	if delay := r.SendDelay.GetMilliseconds(100); delay > 0 {
 		fmt.Fprintf(table, "\nSend delay, included above: p99 %.2f ms, max %.2f ms.", r.SendDelay.GetMilliseconds(99), delay)
 	}
-	fmt.Fprintf(table, "\nIn all phases: %d wrong answers, %d errors.\n", r.WrongAnswerCount, r.ErrorCount)
-	for _, kind := range slices.Sorted(maps.Keys(r.WrongAnswersByKind)) {
-		fmt.Fprintf(table, "  %s: %d\n", kind, r.WrongAnswersByKind[kind])
-	}
-	for _, example := range slices.Concat(r.WrongAnswerExamples, r.ErrorExamples) {
-		fmt.Fprintf(table, "  %q\n", example)
-	}
+	r.writeFailures(table)
 	return table.Flush()
 }
 

@@ -57,12 +57,19 @@ type generator struct {
 	workers  []*worker
 }
 
-func newGenerator(config Config) *generator {
+// newBareGenerator returns a generator that has only its configuration, with the defaults drawn, and its workload.
+func newBareGenerator(config Config) *generator {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Seed = cmp.Or(config.Seed, rand.Uint64())
 	config.RunID = cmp.Or(config.RunID, strconv.FormatUint(rand.Uint64(), 36))
 	g := &generator{config: config}
-	g.workload, g.recorder = newWorkload(&g.config), newRecorder(&g.config)
+	g.workload = newWorkload(&g.config)
+	return g
+}
+
+func newGenerator(config Config) *generator {
+	g := newBareGenerator(config)
+	g.recorder = newRecorder(&g.config)
 	for allocation := range uint32(config.AllocationCount) {
 		g.checkers = append(g.checkers, newChecker(g.workload, allocation))
 	}
@@ -165,7 +172,7 @@ func (g *generator) waitForStart(ctx context.Context) error {
 	if g.config.StartTime.IsZero() {
 		g.config.StartTime = time.Now()
 	} else if delay := time.Since(g.config.StartTime); delay > 0 {
-		return fmt.Errorf("the preload ended %v after start time %s", delay.Round(time.Millisecond), g.config.StartTime.Format(time.RFC3339))
+		return fmt.Errorf("the preparation ended %v after start time %s", delay.Round(time.Millisecond), g.config.StartTime.Format(time.RFC3339))
 	}
 	// Adding to the present time gives StartTime a monotonic reading, so a clock step does not change any latency.
 	now := time.Now()
@@ -196,28 +203,30 @@ func (g *generator) applyLoad(ctx context.Context) error {
 			}
 		})
 	}
-	if g.config.Rate > 0 {
-		g.scheduleArrivals(ctx, endTime, arrivals)
-	}
+	scheduleArrivals(ctx, g.newRandom(len(g.workers)), g.config.Rate, g.config.StartTime, endTime, func(due time.Time) { arrivals <- due })
+	close(arrivals)
 	group.Wait()
 	return ctx.Err()
 }
 
-// scheduleArrivals sends the times of a Poisson process, each when it is due. The times do not depend on the workers.
-func (g *generator) scheduleArrivals(ctx context.Context, endTime time.Time, arrivals chan<- time.Time) {
-	defer close(arrivals)
-	random := g.newRandom(len(g.workers))
-	for due := g.config.StartTime; ctx.Err() == nil; arrivals <- due {
-		seconds := random.ExpFloat64() / g.config.Rate
+// scheduleArrivals dispatches the times of a Poisson process, each when it is due. The times do not depend on dispatch.
+func scheduleArrivals(ctx context.Context, random *rand.Rand, rate float64, startTime, endTime time.Time, dispatch func(time.Time)) {
+	for due := startTime; rate > 0 && ctx.Err() == nil; {
+		seconds := random.ExpFloat64() / rate
 		if seconds >= endTime.Sub(due).Seconds() {
 			return
 		}
 		due = due.Add(time.Duration(seconds * float64(time.Second)))
-		// An idle Go process wakes from time.Sleep up to 1 ms late, which would count as latency.
-		for delay := time.Until(due); delay > 0 && ctx.Err() == nil; delay = time.Until(due) {
-			timeout := unix.NsecToTimeval(int64(min(delay, 100*time.Millisecond)))
-			_, _ = unix.Select(0, nil, nil, nil, &timeout) // an interrupted sleep is resumed by the loop
-		}
+		sleepUntil(ctx, due)
+		dispatch(due)
+	}
+}
+
+// sleepUntil avoids time.Sleep, from which an idle Go process wakes up to 1 ms late. That would count as latency.
+func sleepUntil(ctx context.Context, due time.Time) {
+	for delay := time.Until(due); delay > 0 && ctx.Err() == nil; delay = time.Until(due) {
+		timeout := unix.NsecToTimeval(int64(min(delay, 100*time.Millisecond)))
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // an interrupted sleep is resumed by the loop
 	}
 }
 

@@ -21,6 +21,8 @@ type worker struct {
 	checkers []*checker
 	store    store
 	random   *rand.Rand
+	// skipsMD5 is set for a store whose ETags are not digests.
+	skipsMD5 bool
 
 	putBuffer []byte
 	verifier  verifier
@@ -107,8 +109,10 @@ func (w *worker) attemptPut(ctx context.Context, call request, target location, 
 		w.putBuffer = slices.Grow(w.putBuffer[:0], int(size))[:size]
 		body.fillBuffer(w.putBuffer, 0)
 		body.data = w.putBuffer
-		sum := md5.Sum(body.data)
-		checker.setETag(put, hex.EncodeToString(sum[:]))
+		if !w.skipsMD5 {
+			sum := md5.Sum(body.data)
+			checker.setETag(put, hex.EncodeToString(sum[:]))
+		}
 	}
 	etag, err := w.store.putFile(ctx, call, &body)
 	return outcome{err: checker.endWrite(target.path, put, etag, err), byteCount: size}

@@ -30,12 +30,20 @@ func newWorkload(config *Config) *workload {
 	for index := range names {
 		names[index] = fmt.Sprintf("%s%05d", config.AllocationPrefix, index)
 	}
-	return &workload{
-		config: config, runHash: xxh3.HashString(config.RunID), allocationNames: names,
+	allocations := &workload{
+		allocationNames: names,
 		allocationRanks: newZipfDistribution(config.AllocationCount, config.ZipfExponent),
 		pathRanks:       newZipfDistribution(config.PathCount, config.ZipfExponent),
-		directoryPrefix: config.RunID + "/d", directorySize: uint32(config.DirectorySize),
 	}
+	return allocations.withPaths(config)
+}
+
+// withPaths returns a workload on the same allocations, with the run ID, directories and sizes of config.
+func (w *workload) withPaths(config *Config) *workload {
+	derived := *w
+	derived.config, derived.runHash = config, xxh3.HashString(config.RunID)
+	derived.directoryPrefix, derived.directorySize = config.RunID+"/d", uint32(config.DirectorySize)
+	return &derived
 }
 
 // isOwned reports whether this generator is the one that writes target.

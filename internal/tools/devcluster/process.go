@@ -96,8 +96,8 @@ func (p *Process) ReadLogTail(lineCount int) string {
 	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
 }
 
-// stopProcesses terminates the processes, and kills those that outlast shutdownTimeout.
-func stopProcesses(processes []Process) error {
+// StopProcesses terminates the processes, and kills those that outlast shutdownTimeout.
+func StopProcesses(processes []Process) error {
 	// A paused process handles SIGTERM only after SIGCONT.
 	if signalAndWait(processes, syscall.SIGTERM, syscall.SIGCONT) == nil {
 		return nil

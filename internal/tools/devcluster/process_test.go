@@ -27,7 +27,7 @@ func TestReusedPIDIsNotSignalled(t *testing.T) {
 
 	require.False(t, earlier.IsRunning())
 	require.NoError(t, earlier.Signal(syscall.SIGKILL))
-	require.NoError(t, stopProcesses([]Process{earlier}))
+	require.NoError(t, StopProcesses([]Process{earlier}))
 	require.Equal(t, processState{startTime: current.StartTime}, current.getState())
 }
 
@@ -49,6 +49,6 @@ func TestPausedProcessIsStopped(t *testing.T) {
 	require.NoError(t, process.Signal(syscall.SIGSTOP))
 	require.True(t, process.IsRunning())
 
-	require.NoError(t, stopProcesses([]Process{process}))
+	require.NoError(t, StopProcesses([]Process{process}))
 	require.False(t, process.IsRunning())
 }

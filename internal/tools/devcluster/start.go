@@ -1,9 +1,11 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -87,31 +89,38 @@ func (c *Cluster) spawnProcess(settings Settings, process *Process) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(process.LogFile), 0o700); err != nil {
+	command := exec.Command(executable, c.makeArguments(settings, process)...)
+	command.Dir = c.directory
+	// Later entries win, so the user's own GOMAXPROCS applies.
+	command.Env = append(makeEnvironment(settings, process.Role), os.Environ()...)
+	return process.Spawn(command)
+}
+
+// Spawn starts command, and sets PID and StartTime. Output that command does not redirect is appended to LogFile.
+// The process outlives the caller.
+func (p *Process) Spawn(command *exec.Cmd) error {
+	if err := os.MkdirAll(filepath.Dir(p.LogFile), 0o700); err != nil {
 		return err
 	}
-	logFile, err := os.OpenFile(process.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, err := os.OpenFile(p.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = logFile.Close() }()
 
-	command := exec.Command(executable, c.makeArguments(settings, process)...)
-	command.Dir, command.Stdout, command.Stderr = c.directory, logFile, logFile
-	// Later entries win, so the user's own GOMAXPROCS applies.
-	command.Env = append(makeEnvironment(settings, process.Role), os.Environ()...)
+	command.Stdout, command.Stderr = cmp.Or(command.Stdout, io.Writer(logFile)), logFile
 	// In a session of its own, the process gets no signal from the terminal.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
-		return fmt.Errorf("start %s: %w", process.Name, err)
+		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	// The PID cannot be reused before Wait reaps the child.
 	defer func() { go command.Wait() }() //nolint:errcheck // The log file has the cause of an exit.
 	state, err := readProcessState(command.Process.Pid)
 	if err != nil {
-		return errors.Join(fmt.Errorf("read the start time of %s: %w", process.Name, err), command.Process.Kill())
+		return errors.Join(fmt.Errorf("read the start time of %s: %w", p.Name, err), command.Process.Kill())
 	}
-	process.PID, process.StartTime = command.Process.Pid, state.startTime
+	p.PID, p.StartTime = command.Process.Pid, state.startTime
 	return nil
 }
 

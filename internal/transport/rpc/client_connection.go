@@ -48,6 +48,8 @@ type clientConnection struct {
 	isDelivering atomic.Bool
 	// isServerBusy is set from a progress notice to the next reply. A silence in that time is the handler's, not the network's.
 	isServerBusy atomic.Bool
+	// admittedAt is the elapsed time at which the dial ended, or 0.
+	admittedAt atomic.Int64
 
 	mutex  sync.Mutex
 	stream *stream // nil until the server has admitted the client
@@ -237,6 +239,7 @@ func (c *clientConnection) adoptStream(s *stream) error {
 		return err
 	}
 	c.stream, s.reportPartialFrame, s.socket.beforeRead = s, c.recordPartialProgress, s.observePartialFrame
+	c.admittedAt.Store(int64(getElapsed()))
 	c.queue.selectVersion(s.version)
 	c.health.recordHandshake(getElapsed())
 	// The first interval is random, so that connections that were opened together do not all close together.

@@ -1,0 +1,37 @@
+# The studio benchmark
+
+Status: current
+
+## The problem
+
+Up to release 0.2.0, every benchmark sent its load through one warm client or a few gateways. A throwaway generator of 30,000 independent clients then [collapsed the cluster](time-at-full-size-0.2.0.md) at a load that gateways had held.
+That measurement could not be repeated with a command, and had three weaknesses. Its echoes came from other machines than the load, so "within twice the limit" could be judged only roughly.
+It timed listings without checking them. And it could not say in which step a slow request had waited. [docs/studio-benchmark.md](../docs/studio-benchmark.md) describes the replacement; this entry has the reasons.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Checking | The [register checker](bench-method.md#checking) of `ostraka bench`, with one directory for each client. A process reads only what its own clients write | Reads across processes, for which the checker knows only that time does not go back. The price: a client that is alone in its allocation within its process reads its own files, whose content it may have cached. The quorum read is the same |
+| Several operations of one client | They overlap, as their arrivals dictate | One at a time: at 0.83 op/s and 20 ms, 1.7% would queue behind their predecessor, and so the generator would set the p99. Drawing another client when one is busy: that moves load away from exactly the slow allocations |
+| Steps | A wrapper around the client's transport sees each call and reply. The one addition to the product is the time at which a connection was admitted | A trace in the context: the state machines have no context, and calls are shared by batches. The price: overlapping operations have no steps. In the first run, 99% were traced when healthy, and 74 to 87% in a phase with a p99 of 1 s |
+| What a round is | A new kind of request, or a second request to a node after a reply | "Any call after a reply": on loopback, the first reply arrives before the tenth request is sent. Hedges stay in their round |
+| Steps of the slowest 1% | Sums for each latency bucket, 4 for each doubling, which merge by addition | A histogram for each step: the p99 of each step does not belong to the same requests, and the parts do not add up |
+| The sync and the node's queue | Inside the round. The mean time to durability comes from the nodes' metrics | A duration in each reply, which release 0.2.0 lacks, and every request would pay for |
+| The limit | Echoes from the clients' own process, scheduled like its operations, so they include its stalls | A separate prober. In the first run, on a machine that was 98% busy, the echo's p99 moved between 15 and 422 ms from phase to phase, and the saves' between 50 and 1,262. Their ratio stayed between 2.4 and 3.4 |
+| Frames | A get reads a frame that an earlier put of the run wrote | Preloading one for each client takes 100 GB at full size. Drawing a frame's path like any other was tried first: all 21 gets of the first run found no file |
+| Preload | Four of a client's five files, the share at which the mix settles | An empty start makes most early reads cheap misses |
+| Coordination | None. Each machine derives the fault schedule from the flags, and follows its clock. A generator creates its client's allocation if the generator responsible has not reached it | A coordinator would need a channel for commands, and a barrier between allocations and keys |
+| Language | Go, with the process handling of `ostraka dev` | Extending `scripts/headline.sh`: merging histograms and sampling `/proc` do not suit a shell, and its schedule cannot be tested. That script remains for the load through S3 |
+
+Servers outlive the command that starts them, so the set-up, which took 6 minutes on release 0.2.0, serves many runs, and the start time need not be guessed before it.
+A node that had exited before its fault makes the run fail, because the fault's restart would otherwise hide the crash.
+
+## What it cannot show
+
+- A save through a home is one step, `write`. The home's own rounds appear only in the nodes' request counts.
+- A mount's operations have no steps or request counts. They are in the nodes' totals.
+- "Sending" is system time and interrupts, so it includes the system calls on files. On one machine, all roles share `/proc/stat`, and only the cores of each kind of process are meaningful.
+- Against servers of release 0.2.0, the clients are still today's.
+- Up to 2 s of a killed node's counters are lost.
+- Writers that crash in mid-write are not part of the schedule. `test/crashwriter` can run beside it.
