@@ -74,6 +74,10 @@ func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) er
 	if e.control.LoadGroupOf(ctx, entry.ID) != nil {
 		return errNameNotStored
 	}
+	// That load may have outlasted a recovery of the controllers, which has heard the members without the name.
+	if current, err := e.control.ReloadAllocation(ctx, entry.Name); err != nil || current.ID != entry.ID {
+		return errNameNotStored
+	}
 	return collectNameHolders(ctx, func(slot cluster.Slot, done func(error)) (getHealth func() wire.Health) {
 		group := e.control.GetGroup(entry.ID.Group)
 		if group == nil {

@@ -59,14 +59,20 @@ func (a *Authority) IssueCertificate(role Role, id uint32, name string, publicKe
 	return encodeCertificate(certificate), nil
 }
 
-// IssueCredentials generates a private key and certifies it.
+// IssueCredentials generates a private key and certifies it. All credentials that it issues for one role and ID accept each other's
+// session tickets, so a client resumes with any controller.
 func (a *Authority) IssueCredentials(role Role, id uint32, name string) (*Credentials, error) {
 	privateKey := GeneratePrivateKey()
 	certificate, err := a.IssueCertificate(role, id, name, GetPublicKey(privateKey))
 	if err != nil {
 		return nil, err
 	}
-	return NewCredentials(a.GetCertificatePEM(), certificate, privateKey)
+	credentials, err := NewCredentials(a.GetCertificatePEM(), certificate, privateKey)
+	if err != nil {
+		return nil, err
+	}
+	credentials.ticketSecret = a.privateKey.Seed()
+	return credentials, nil
 }
 
 // GeneratePrivateKey returns a random Ed25519 key.

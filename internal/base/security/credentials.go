@@ -2,6 +2,7 @@ package security
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -21,7 +22,13 @@ type Credentials struct {
 	roots       *x509.CertPool
 	certificate *x509.Certificate
 	privateKey  ed25519.PrivateKey
+	// ticketSecret derives the key of this server's session tickets. It outlasts the process, so that clients resume after a restart.
+	ticketSecret []byte
+	sessions     tls.ClientSessionCache
 }
+
+// sessionCacheSize is the number of servers with which a client can resume a session.
+const sessionCacheSize = 4096
 
 // NewCredentials verifies that the certificate matches privateKey and the authority.
 func NewCredentials(authorityPEM, certificatePEM string, privateKey ed25519.PrivateKey) (*Credentials, error) {
@@ -42,7 +49,10 @@ func NewCredentials(authorityPEM, certificatePEM string, privateKey ed25519.Priv
 	if !GetPublicKey(privateKey).Equal(certificate.PublicKey) {
 		return nil, fmt.Errorf("private key does not match the certificate of %s", self)
 	}
-	return &Credentials{Self: self, authority: authority, roots: roots, certificate: certificate, privateKey: privateKey}, nil
+	return &Credentials{
+		Self: self, authority: authority, roots: roots, certificate: certificate, privateKey: privateKey,
+		ticketSecret: privateKey.Seed(), sessions: tls.NewLRUClientSessionCache(sessionCacheSize),
+	}, nil
 }
 
 // LoadCredentials reads a file that Credentials.Save wrote.
@@ -92,13 +102,17 @@ func (c *Credentials) GetClusterID() string { return computeFingerprint(c.author
 func (c *Credentials) NewServerConfig() *tls.Config {
 	config := c.newConfig()
 	config.ClientAuth = tls.RequireAnyClientCert
+	// A resumed session saves both signatures. It still has its own key exchange, and the certificates of the first handshake.
+	mac := hmac.New(sha256.New, c.ticketSecret)
+	mac.Write([]byte("ostraka session tickets " + formatServerName(c.Self.Role, c.Self.ID)))
+	config.SetSessionTicketKeys([][sha256.Size]byte{[sha256.Size]byte(mac.Sum(nil))})
 	return config
 }
 
 // NewControllerServerConfig is NewServerConfig for a controller. It also admits
 // joining processes, which have no certificate, and sends them the authority's.
 func (c *Credentials) NewControllerServerConfig() *tls.Config {
-	config := c.newConfig()
+	config := c.NewServerConfig()
 	config.ClientAuth = tls.RequestClientCert
 	config.Certificates[0].Certificate = [][]byte{c.certificate.Raw, c.authority.Raw}
 	return config
@@ -121,7 +135,7 @@ func (c *Credentials) NewControllerClientConfig() *tls.Config {
 
 func (c *Credentials) newClientConfig(role Role, id uint32) *tls.Config {
 	config := c.newConfig()
-	config.RootCAs = c.roots
+	config.RootCAs, config.ClientSessionCache = c.roots, c.sessions
 	config.ServerName = formatServerName(role, id)
 	return config
 }
@@ -137,8 +151,6 @@ func newBaseConfig() *tls.Config {
 		MinVersion: tls.VersionTLS13,
 		// Thousands of connections open when a cluster starts, and the default hybrid key exchange adds ML-KEM to each.
 		CurvePreferences: []tls.CurveID{tls.X25519},
-		// Connections are long-lived, and no client keeps a session cache.
-		SessionTicketsDisabled: true,
 		// Small initial records would split a frame over several system calls.
 		DynamicRecordSizingDisabled: true,
 	}

@@ -35,6 +35,7 @@ func runHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (tls.Con
 	go func() {
 		connection, err := (&tls.Dialer{Config: clientConfig}).DialContext(t.Context(), "tcp", listener.Addr().String())
 		if err == nil {
+			_, _ = connection.Read(make([]byte, 1)) // It takes the session ticket, and ends when the server closes.
 			_ = connection.Close()
 		}
 		clientErrors <- err
@@ -42,8 +43,8 @@ func runHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (tls.Con
 	connection, err := listener.Accept()
 	require.NoError(t, err)
 	server := tls.Server(connection, serverConfig)
-	defer func() { _ = server.Close() }()
 	_ = server.HandshakeContext(t.Context())
+	_ = server.Close()
 	return server.ConnectionState(), <-clientErrors
 }
 
@@ -66,6 +67,35 @@ func TestClientAcceptsOnlyTheIntendedServer(t *testing.T) {
 	}
 	_, err = runHandshake(t, gateway.NewNodeClientConfig(7), issueCredentials(t, foreignSecrets, RoleNode, 7).NewServerConfig())
 	require.Error(t, err)
+}
+
+func TestSessionResumesOnlyWithTheSameIdentity(t *testing.T) {
+	secrets, directory := initializeTestCluster(t)
+	client, err := secrets.AdminKey.NewCredentials(secrets.Authority.GetCertificatePEM())
+	require.NoError(t, err)
+	isResumed := func(config *tls.Config, server *Credentials) bool {
+		state, err := runHandshake(t, config, server.NewServerConfig())
+		require.NoError(t, err)
+		peer, err := server.IdentifyPeer(state)
+		require.NoError(t, err)
+		require.Equal(t, client.Self, peer)
+		return state.DidResume
+	}
+	require.False(t, isResumed(client.NewControllerClientConfig(), issueCredentials(t, secrets, RoleController, 0)))
+	require.True(t, isResumed(client.NewControllerClientConfig(), issueCredentials(t, secrets, RoleController, 0)), "another controller")
+
+	path := filepath.Join(directory, "node.toml")
+	loadNode := func() *Credentials {
+		node, err := LoadCredentials(path)
+		require.NoError(t, err)
+		return node
+	}
+	require.NoError(t, issueCredentials(t, secrets, RoleNode, 7).Save(path))
+	require.False(t, isResumed(client.NewNodeClientConfig(7), loadNode()))
+	require.True(t, isResumed(client.NewNodeClientConfig(7), loadNode()), "restarted node")
+	_, err = runHandshake(t, client.NewNodeClientConfig(7), issueCredentials(t, secrets, RoleNode, 8).NewServerConfig())
+	require.Error(t, err, "another node at the address")
+	require.False(t, isResumed(client.NewNodeClientConfig(7), issueCredentials(t, secrets, RoleNode, 7)), "replaced certificate")
 }
 
 func TestRoleRequiresTheClustersAuthority(t *testing.T) {

@@ -180,8 +180,9 @@ func (c *cache[Value]) storeResult(name string, queue *fetchQueue[Value], result
 		c.expiredValues.Store(name, result.value)
 		return
 	case result.err == nil && !queue.isInvalidated:
-		c.values.Store(name, result.value)
-		c.prefetch.recordMiss()
+		if _, wasCached := c.values.Swap(name, result.value); !wasCached {
+			c.prefetch.recordMiss()
+		}
 	case result.err == nil:
 		c.outdated.storeValue(name, result.value)
 		c.values.Delete(name)
@@ -191,6 +192,7 @@ func (c *cache[Value]) storeResult(name string, queue *fetchQueue[Value], result
 	default:
 		return
 	}
+	c.outdated.takeRestored(name)
 	c.expiredValues.Delete(name)
 }
 

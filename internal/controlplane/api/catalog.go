@@ -55,9 +55,9 @@ func (c *Client) fetchAllocation(ctx context.Context, name string) (*Allocation,
 	return allocation, nil
 }
 
-// LoadGroupOf refreshes the map if that is older than the allocation.
+// LoadGroupOf refreshes the map if that does not cover the allocation, or is older than it.
 func (c *Client) LoadGroupOf(ctx context.Context, allocation cluster.AllocationID) error {
-	if c.hasGroupOf(allocation) {
+	if c.subscriber.addAllocation(allocation) && c.hasGroupOf(allocation) {
 		return nil
 	}
 	return c.Refresh(ctx)

@@ -20,6 +20,8 @@ type Config struct {
 	Credentials *security.Credentials
 	// Latencies, if set, supplies the rates that heartbeats carry to the dashboard.
 	Latencies *latency.Sampler
+	// FollowsWholeMap gives the client of an access key every group and node, as a gateway has them.
+	FollowsWholeMap bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -39,7 +41,8 @@ type Client struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
-	view atomic.Pointer[mapView]
+	view       atomic.Pointer[mapView]
+	subscriber *subscriber
 	// isLowOnSpace and isDiskHung are false except in a node.
 	isLowOnSpace, isDiskHung atomic.Bool
 	spaceReport              atomic.Pointer[SpaceReport]
@@ -79,6 +82,7 @@ func newClient(config Config) (*Client, error) {
 	c.reportRequests = make(chan *ReportRequest, maxReportCount)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
+	c.subscriber = newSubscriber(config.FollowsWholeMap || config.Credentials.Self.Role != security.RoleAccessKey)
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)
 	c.keys = newCache(c.lifetime, c.fetchKey)
 	c.keys.outdated = newOutdatedValues[Key]()
@@ -86,7 +90,7 @@ func newClient(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Connect returns a client for an access key, once it has the cluster map. It
+// Connect returns a client for an access key, whose map has only the groups of the allocations that it has used. It
 // returns ErrPermission for an unknown or revoked key. ctx bounds only this call.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	c, err := newClient(config)
@@ -97,7 +101,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		c.Close()
 		return nil, err
 	}
-	c.startWatching(func() error { return c.pollMap(c.lifetime, WatchMapEndpoint) })
+	c.startWatching(c.watchSubscription)
 	return c, nil
 }
 

@@ -47,7 +47,13 @@ func (c *Client) GetRunID(id cluster.NodeID) cluster.RunID { return c.GetMap().G
 func (c *Client) RequestRefresh() { wait.SendSignal(c.refreshRequests) }
 
 // Refresh returns once the map includes every change that was committed before the call.
-func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetMapEndpoint) }
+func (c *Client) Refresh(ctx context.Context) error {
+	for {
+		if isCovered, err := c.pollMap(ctx, GetMapEndpoint); isCovered || err != nil {
+			return err
+		}
+	}
+}
 
 func (c *Client) newMapRequest() *MapRequest {
 	request := &MapRequest{Incarnation: c.incarnation, GatewayReport: c.gatewayReport.Load()}
@@ -56,6 +62,7 @@ func (c *Client) newMapRequest() *MapRequest {
 	defer c.deltaMutex.Unlock()
 	request.Latencies = c.latencies.GetRates()
 	request.SetPosition(c.historyPosition)
+	c.subscriber.completeRequest(request)
 	return request
 }
 
@@ -65,12 +72,20 @@ func (c *Client) getPosition() HistoryPosition {
 	return c.historyPosition
 }
 
-func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) error {
-	delta, err := call(ctx, c.transport, endpoint, c.newMapRequest())
-	if err == nil {
-		c.applyDelta(delta)
+// pollMap reports whether the map now has all that the answer had. A concurrent poll for another subscription can prevent that.
+func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) (isCovered bool, err error) {
+	request := c.newMapRequest()
+	delta, err := call(ctx, c.transport, endpoint, request)
+	if err != nil {
+		return false, err
 	}
-	return err
+	c.transport.reconnectPeriod.Store(int64(delta.ReconnectPeriod))
+	if request.Subscription == nil || delta.IsSubscribed {
+		return c.applySubscribedDelta(delta, request.Subscription.getSize()), nil
+	}
+	// The controller knows no subscriptions, so its delta applies only to the whole map.
+	c.subscriber.requireWholeMap()
+	return delta.IsFull && c.applySubscribedDelta(delta, wholeMapSize), nil
 }
 
 // startWatching repeats poll, and serves RequestRefresh, until Close.
@@ -135,16 +150,25 @@ func (c *Client) runPolls(poll func() error, polled chan struct{}) {
 	}
 }
 
-// applyDelta ignores a delta that a concurrent poll has overtaken. Any other
-// covers at least the revisions that are missing, because the revision only rises.
-func (c *Client) applyDelta(delta *MapDelta) {
+// applyDelta takes a delta of a process that has no subscription.
+func (c *Client) applyDelta(delta *MapDelta) { c.applySubscribedDelta(delta, wholeMapSize) }
+
+// applySubscribedDelta ignores a delta that a concurrent poll has overtaken. Any other covers at least the revisions
+// that are missing, because the revision only rises. It reports whether the map then has all of delta.
+func (c *Client) applySubscribedDelta(delta *MapDelta, subscriptionSize int) (isCovered bool) {
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
 	own := c.historyPosition
-	isLater := cmp.Or(cmp.Compare(delta.ChangeSerial, own.ChangeSerial), cmp.Compare(delta.Revision, own.Revision)) > 0
-	isReplacement := delta.Replaces != nil && *delta.Replaces == own
-	if !isLater && !isReplacement {
-		return
+	order := cmp.Or(cmp.Compare(delta.ChangeSerial, own.ChangeSerial), cmp.Compare(delta.Revision, own.Revision))
+	if delta.Replaces != nil && *delta.Replaces == own {
+		order = 1
+	}
+	// A delta for fewer allocations than the map has would advance the position past the changes of the others.
+	loadedSize, _ := c.subscriber.getProgress()
+	if order <= 0 && subscriptionSize <= loadedSize {
+		return true
+	} else if order < 0 || subscriptionSize < loadedSize {
+		return false
 	}
 	if delta.ClearCaches {
 		// A key has no fallback, because it may be revoked.
@@ -168,6 +192,8 @@ func (c *Client) applyDelta(delta *MapDelta) {
 	c.historyPosition = delta.GetPosition()
 	encoded, _ := json.Marshal(c.historyPosition) // It has only integers.
 	c.transport.position.Store(new(string(encoded)))
+	c.subscriber.setLoadedSize(subscriptionSize)
+	return true
 }
 
 func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {

@@ -69,28 +69,29 @@ func (n *NodeClient) DescribeRevocations(request *wire.FetchRevocations) *wire.F
 // FollowPeerRevocations keeps the cached keys of a gateway or node current while its heartbeats fail, until Close.
 func (c *Client) FollowPeerRevocations(nodes NodeCaller) {
 	c.workers.Go(func() {
-		var restoredIDs []string
 		for wait.Sleep(c.lifetime, revocationPollInterval) {
 			if !c.revocations.isHeartbeatOverdue.Load() {
-				// The nodes know only the losses of access.
-				restoredIDs = slices.DeleteFunc(restoredIDs, c.reloadKey)
+				c.reloadRestoredKeys()
 				continue
 			}
 			replyCount := c.pollRevocations(nodes)
 			c.keys.invalidateIf(c.revocations.isOutdated)
 			if replyCount >= cluster.DataCount {
-				restoredIDs = append(restoredIDs, c.keys.restoreCleared(c.revocations.isOutdated)...)
+				c.keys.restoreCleared(c.revocations.isOutdated)
 			}
 		}
 	})
 }
 
-func (c *Client) reloadKey(keyID string) (isAnswered bool) {
-	if c.revocations.isHeartbeatOverdue.Load() {
-		return false
+// reloadRestoredKeys is necessary because the nodes know only the losses of access. A gateway's scan omits the revoked keys.
+func (c *Client) reloadRestoredKeys() {
+	c.keys.scanInsteadOfLookups(len(c.keys.listRestored()))
+	for _, id := range c.keys.listRestored() {
+		if c.revocations.isHeartbeatOverdue.Load() {
+			return
+		}
+		_, _ = c.keys.fetch(c.lifetime, id) // After a failure, the key is still among the restored ones.
 	}
-	_, err := c.keys.fetch(c.lifetime, keyID)
-	return !isRetryable(err)
 }
 
 // pollRevocations asks random nodes, so that a partition hides a revocation only until a poll reaches the other side.

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"iter"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -66,4 +68,37 @@ func TestNodesKeepKeysCurrentWithoutControllers(t *testing.T) {
 			require.Equal(t, []string{"current"}, listValidKeys())
 		})
 	}
+}
+
+func TestGatewayReloadsRestoredKeysWithOneScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount, revokedID = 3000, "7"
+		var lookupCount, scanCount atomic.Int32
+		c := newKeyClient(t, func(_ context.Context, id string) (*Key, error) {
+			if lookupCount.Add(1); id == revokedID {
+				return nil, ErrNotFound
+			}
+			return &Key{ID: id, History: true}, nil
+		})
+		scanKeys := func(context.Context) iter.Seq2[Key, error] {
+			isAfterChanges := scanCount.Add(1) > 1
+			return func(yield func(Key, error) bool) {
+				for index := range keyCount {
+					if id := strconv.Itoa(index); id != revokedID || !isAfterChanges {
+						yield(Key{ID: id, History: isAfterChanges}, nil)
+					}
+				}
+			}
+		}
+		startPrefetching(t.Context(), c, c.keys, scanKeys, func(key *Key) string { return key.ID })
+		c.keys.clear()
+		c.keys.restoreCleared(func(*Key) bool { return false })
+		c.FollowPeerRevocations(nil)
+		time.Sleep(time.Minute)
+
+		require.EqualValues(t, 2, scanCount.Load())
+		require.EqualValues(t, 1, lookupCount.Load())
+		require.Nil(t, c.keys.getCached(revokedID))
+		require.True(t, c.keys.getCached("8").History)
+	})
 }

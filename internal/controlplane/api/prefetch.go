@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"iter"
+	"sync"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/wait"
@@ -23,9 +24,11 @@ const (
 // prefetchState belongs to a cache that loads every entry. With uneven traffic, rare names
 // would otherwise put a controller's round trip into the tail latency for hours. The cache's mutex guards it.
 type prefetchState struct {
-	// remainingMisses counts down to the next scan.
-	remainingMisses int
-	isDue           chan struct{}
+	// remainingMisses counts down from missesPerScan to the next scan.
+	remainingMisses, missesPerScan int
+	isDue                          chan struct{}
+	// runScan is immutable, and serializes the scans.
+	runScan func()
 	// invalidated has the names that the running scan may return outdated. It is nil if all may be.
 	invalidated map[string]bool
 }
@@ -52,6 +55,17 @@ func (p *prefetchState) recordClear() {
 	}
 }
 
+// scanInsteadOfLookups loads all entries if the cache prefetches, and that costs less than lookupCount lookups.
+func (c *cache[Value]) scanInsteadOfLookups(lookupCount int) {
+	c.mutex.Lock()
+	state := c.prefetch
+	isCheaper := state != nil && lookupCount > state.missesPerScan
+	c.mutex.Unlock()
+	if isCheaper {
+		state.runScan()
+	}
+}
+
 // loadAll caches what scan yields, up to its first error.
 func (c *cache[Value]) loadAll(scan iter.Seq2[Value, error], getName func(*Value) string) {
 	c.mutex.Lock()
@@ -66,26 +80,35 @@ func (c *cache[Value]) loadAll(scan iter.Seq2[Value, error], getName func(*Value
 		entryCount++
 		c.mutex.Lock()
 		if name := getName(&value); state.invalidated != nil && !state.invalidated[name] {
-			c.values.LoadOrStore(name, &value)
+			if c.outdated.takeRestored(name) || c.getCached(name) == nil {
+				c.values.Store(name, &value)
+			}
 		}
 		c.mutex.Unlock()
 	}
 	c.mutex.Lock()
-	state.invalidated, state.remainingMisses = nil, minPrefetchMisses+entryCount/entriesPerMiss
+	state.missesPerScan = minPrefetchMisses + entryCount/entriesPerMiss
+	state.invalidated, state.remainingMisses = nil, state.missesPerScan
 	c.mutex.Unlock()
 }
 
 func startPrefetching[Value any](ctx context.Context, c *Client, target *cache[Value],
 	scan func(context.Context) iter.Seq2[Value, error], getName func(*Value) string,
 ) {
-	isDue := make(chan struct{}, 1)
+	var scanMutex sync.Mutex
+	runScan := func(ctx context.Context) {
+		scanMutex.Lock()
+		defer scanMutex.Unlock()
+		target.loadAll(scan(ctx), getName)
+	}
+	state := &prefetchState{isDue: make(chan struct{}, 1), runScan: func() { runScan(c.lifetime) }}
 	target.mutex.Lock()
-	target.prefetch = &prefetchState{isDue: isDue}
+	target.prefetch = state
 	target.mutex.Unlock()
-	target.loadAll(scan(ctx), getName)
+	runScan(ctx)
 	c.workers.Go(func() {
-		for wait.ReceiveSignal(c.lifetime, isDue) {
-			target.loadAll(scan(c.lifetime), getName)
+		for wait.ReceiveSignal(c.lifetime, state.isDue) {
+			state.runScan()
 			wait.Sleep(c.lifetime, minPrefetchInterval)
 		}
 	})

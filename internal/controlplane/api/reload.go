@@ -1,6 +1,8 @@
 package api
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/wait"
@@ -13,13 +15,17 @@ type outdatedValues[Value any] struct {
 	values sync.Map
 	// clearedNames are those that were dropped without a known change.
 	clearedNames map[string]bool
+	// restoredNames are cached again with their last value, and have not been looked up since.
+	restoredNames map[string]bool
 	// pendingNames wait for runReloads.
 	pendingNames map[string]bool
 	hasPending   chan struct{}
 }
 
 func newOutdatedValues[Value any]() *outdatedValues[Value] {
-	return &outdatedValues[Value]{clearedNames: map[string]bool{}, pendingNames: map[string]bool{}, hasPending: make(chan struct{}, 1)}
+	return &outdatedValues[Value]{
+		clearedNames: map[string]bool{}, restoredNames: map[string]bool{}, pendingNames: map[string]bool{}, hasPending: make(chan struct{}, 1),
+	}
 }
 
 // storeValue ignores a nil value.
@@ -48,6 +54,20 @@ func (o *outdatedValues[Value]) setCleared(name string, isCleared bool) {
 	}
 }
 
+// takeRestored reports whether name was restored. The caller has its current value.
+func (o *outdatedValues[Value]) takeRestored(name string) (wasRestored bool) {
+	if wasRestored = o != nil && o.restoredNames[name]; wasRestored {
+		delete(o.restoredNames, name)
+	}
+	return wasRestored
+}
+
+func (c *cache[Value]) listRestored() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Keys(c.outdated.restoredNames))
+}
+
 func (c *cache[Value]) invalidateIf(isOutdated func(*Value) bool) {
 	for name, value := range c.values.Range {
 		if isOutdated(value.(*Value)) {
@@ -56,18 +76,17 @@ func (c *cache[Value]) invalidateIf(isOutdated func(*Value) bool) {
 	}
 }
 
-// restoreCleared caches the values again that only clear has dropped, and returns their names.
-func (c *cache[Value]) restoreCleared(isOutdated func(*Value) bool) (names []string) {
+// restoreCleared caches the values again that only clear has dropped.
+func (c *cache[Value]) restoreCleared(isOutdated func(*Value) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for name := range c.outdated.clearedNames {
 		if value := c.getLastKnown(name); c.getCached(name) == nil && !isOutdated(value) {
 			c.values.Store(name, value)
-			names = append(names, name)
+			c.outdated.restoredNames[name] = true
 		}
 	}
 	clear(c.outdated.clearedNames)
-	return names
 }
 
 // getLastKnown is getCached with a fallback to the outdated value.

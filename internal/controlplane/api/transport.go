@@ -35,6 +35,8 @@ type transport struct {
 	client    *http.Client
 	// position is the value of PositionHeader, or nil before the first map.
 	position atomic.Pointer[string]
+	// reconnectPeriod is the last MapDelta.ReconnectPeriod.
+	reconnectPeriod atomic.Int64
 }
 
 func newTransport(addresses []string, tlsConfig *tls.Config) (*transport, error) {
@@ -99,6 +101,9 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 		}
 		if ctx.Err() == nil {
 			t.failOver(address, refusal)
+		}
+		if endpoint.IsBackground {
+			wait.Sleep(ctx, rand.N(time.Duration(max(t.reconnectPeriod.Load(), 1))))
 		}
 		if attemptCount%(len(t.addresses)+1) == 0 {
 			wait.Sleep(ctx, backoff/2+rand.N(backoff/2))

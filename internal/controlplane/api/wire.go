@@ -18,6 +18,8 @@ type Endpoint[Request, Reply any] struct {
 	IsWrite bool
 	// Wait is how long a controller may hold the request before it answers.
 	Wait time.Duration
+	// IsBackground calls are made by every client and awaited by none, so each failed attempt waits within MapDelta.ReconnectPeriod.
+	IsBackground bool
 }
 
 // The calls of version 1 of the API.
@@ -29,7 +31,7 @@ var (
 	SubmitReportEndpoint       = Endpoint[ReportSubmission, Empty]{Path: "/v1/nodes/report"}
 	RegisterGatewayEndpoint    = Endpoint[GatewayRegistration, Empty]{Path: "/v1/gateways/register", IsWrite: true}
 	GetMapEndpoint             = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/get"}
-	WatchMapEndpoint           = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/watch", Wait: 30 * time.Second}
+	WatchMapEndpoint           = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/watch", Wait: 30 * time.Second, IsBackground: true}
 	HeartbeatEndpoint          = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/heartbeat", Wait: 3 * time.Second}
 	CreateAllocationEndpoint   = Endpoint[AllocationCreation, Allocation]{Path: "/v1/allocations/create", IsWrite: true}
 	ResolveEndpoint            = Endpoint[string, Allocation]{Path: "/v1/allocations/resolve"}
@@ -126,8 +128,11 @@ type MapRequest struct {
 	// Branch and ChangeSerial are those of the delta that gave Revision.
 	Branch       uint64 `json:"branch,omitempty"`
 	ChangeSerial uint64 `json:"change_serial,omitempty"`
-	// NeedsFullMap is set by a node that has a stored position, and no map yet.
+	// NeedsFullMap is set by a process that has a position, and no map or a partial one. It also clears the caches, unless HasCaches is set.
 	NeedsFullMap bool `json:"needs_full_map,omitempty"`
+	HasCaches    bool `json:"has_caches,omitempty"`
+	// Subscription is nil for a node, and for a process that follows the whole map.
+	Subscription *Subscription `json:"subscription,omitempty"`
 	// Incarnation is set by a node that has registered. ReportRound, the last round received, is set in its heartbeat.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	ReportRound uint64 `json:"report_round,omitempty"`
@@ -164,6 +169,10 @@ type MapDelta struct {
 	IsRecovering bool `json:"is_recovering,omitempty"`
 	// ForNode is set in each delta for a node.
 	ForNode *NodeDelta `json:"for_node,omitempty"`
+	// IsSubscribed means that the delta is for the request's Subscription. A controller of release 0.2.0 ignores that.
+	IsSubscribed bool `json:"is_subscribed,omitempty"`
+	// ReconnectPeriod is the time over which the controller's clients must spread their long polls after a failure.
+	ReconnectPeriod time.Duration `json:"reconnect_period,omitempty"`
 	// IsFull means that Nodes and Groups replace the client's, and do not add to them.
 	IsFull   bool              `json:"is_full,omitempty"`
 	Nodes    []*cluster.Node   `json:"nodes,omitempty"`

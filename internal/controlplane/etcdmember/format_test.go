@@ -13,9 +13,9 @@ import (
 
 func TestNewerHeaderIsRefusedBeforeOtherRecords(t *testing.T) {
 	newerHeader := []byte(`{"format_version":99,"last_node_id":"text"}`)
-	err := NewMirror(nil).load(&clientv3.GetResponse{Kvs: []*mvccpb.KeyValue{
+	_, err := decodeState(&clientv3.GetResponse{Kvs: []*mvccpb.KeyValue{
 		{Key: []byte("account/1"), Value: []byte("{}")}, {Key: []byte(state.HeaderKey), Value: newerHeader},
-	}})
+	}}, 1)
 	require.ErrorIs(t, err, security.ErrNewerFormat)
 	require.ErrorIs(t, state.NewState().ApplyRecord(state.HeaderKey, newerHeader, 1), security.ErrNewerFormat)
 }

@@ -26,6 +26,8 @@ type Mirror struct {
 	Member *Member
 	// advanced fires for every revision; changed only for one that may be in a map delta.
 	advanced, Changed wait.Broadcast
+	// Polls is Changed for the topics of each change.
+	Polls wait.Topics[state.Topic]
 
 	Mutex sync.RWMutex
 	State *state.State // has revision 0 until it is loaded
@@ -51,10 +53,12 @@ func (m *Mirror) run(ctx context.Context) error {
 		return err
 	}
 	for ctx.Err() == nil {
-		if response, err := m.Member.client.Get(ctx, "", clientv3.WithPrefix()); err == nil {
-			if err := m.load(response); err != nil {
-				return err
-			}
+		loaded, term, err := m.loadState(ctx)
+		if err != nil {
+			return err
+		}
+		if loaded != nil {
+			m.publishState(loaded, term)
 			if err := m.follow(ctx); err != nil {
 				return err
 			}
@@ -64,33 +68,14 @@ func (m *Mirror) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (m *Mirror) load(response *clientv3.GetResponse) error {
-	// The header is not the first key, and its version explains why another record would not decode.
-	for _, record := range response.Kvs {
-		if string(record.Key) == state.HeaderKey {
-			if err := state.RefuseNewerFormat(record.Value); err != nil {
-				return fmt.Errorf("decode etcd key %q: %w", record.Key, err)
-			}
-		}
-	}
-	loaded := state.NewState()
-	for _, record := range response.Kvs {
-		if err := loaded.ApplyRecord(string(record.Key), record.Value, record.ModRevision); err != nil {
-			return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", record.Key, err))
-		}
-	}
-	if err := loaded.Checksum.VerifyRecords(); err != nil {
-		return classifyRecordError(err)
-	}
-	loaded.Revision = response.Header.Revision
-	loaded.Changes = state.ChangeLog{StartRevision: loaded.Revision}
+func (m *Mirror) publishState(loaded *state.State, term uint64) {
 	m.Mutex.Lock()
-	loaded.StartTerm = cmp.Or(m.State.StartTerm, response.Header.RaftTerm)
+	loaded.StartTerm = cmp.Or(m.State.StartTerm, term)
 	m.State = loaded
 	m.Mutex.Unlock()
 	m.advanced.Notify()
 	m.Changed.Notify()
-	return nil
+	m.Polls.Notify(state.Topic{})
 }
 
 // classifyRecordError adds ErrDamaged, unless a later release has written the records.
@@ -118,10 +103,8 @@ func (m *Mirror) applyEvents(events []*clientv3.Event) error {
 	m.Mutex.Lock()
 	defer m.Mutex.Unlock()
 	previousRevision := m.State.Revision
-	for _, event := range events {
-		if err := m.State.ApplyRecord(string(event.Kv.Key), event.Kv.Value, event.Kv.ModRevision); err != nil {
-			return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", event.Kv.Key, err))
-		}
+	if err := applyEvents(m.State, events); err != nil {
+		return err
 	}
 	if err := m.State.Checksum.VerifyRecords(); err != nil {
 		return classifyRecordError(err)
@@ -129,6 +112,9 @@ func (m *Mirror) applyEvents(events []*clientv3.Event) error {
 	m.advanced.Notify()
 	if len(m.State.Changes.ListAfter(previousRevision)) > 0 {
 		m.Changed.Notify()
+	}
+	for topic := range m.State.ListTopics(previousRevision) {
+		m.Polls.Notify(topic)
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func TestAdministrativeActionsAreLogged(t *testing.T) {
 	c.stopAllControllers()
 	c.configs[0].Logger = log.newLogger()
 	c.startAllControllers()
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 	c.startNodes(10)
 	allocation := c.createAllocation("film")
 	key := c.createKey(api.KeyOptions{Name: "second admin", Admin: true})

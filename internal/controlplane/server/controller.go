@@ -58,6 +58,9 @@ type controller struct {
 	replaceAfter time.Duration
 	removalMutex sync.Mutex
 
+	// watchCount is the number of held polls of clients.
+	watchCount atomic.Int64
+
 	addressChanges addressChanges
 	// earlierBuildWaitEnd is nil until checkBuildMayStart has first delayed a process.
 	earlierBuildWaitEnd atomic.Pointer[time.Time]

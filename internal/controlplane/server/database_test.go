@@ -20,7 +20,7 @@ func (c *testCluster) restartWithDatabaseQuota(quota int64, log *logBuffer) {
 		c.configs[index].DatabaseQuota, c.configs[index].Logger = quota, log.newLogger()
 	}
 	c.startAllControllers()
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 }
 
 // createLargeGrantSet returns grants that make a key's record about 30 KiB.

@@ -116,7 +116,7 @@ func TestControllerWithATruncatedRaftLogElectsNobody(t *testing.T) {
 	c, log := startCluster(t, 3), new(logBuffer)
 	c.createObservedKeys(0, 1)
 	c.stops[1]()
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 	key := c.createObservedKeys(10, 0, 2)
 	c.stopAllControllers()
 	rewriteFile(t, c.getEtcdPath(2, "wal/*.wal"), func(content []byte) []byte { return damageRecordOfKey(content, "editor-0") })

@@ -62,8 +62,15 @@ func startCluster(t testing.TB, controllerCount int) *testCluster {
 	require.NoError(t, err)
 	c.startAllControllers()
 	t.Cleanup(c.stopAllControllers)
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 	return c
+}
+
+// connectAdmin sets c.admin, whose map has every group and node.
+func (c *testCluster) connectAdmin() {
+	config := c.newKeyConfig(c.secrets.AdminKey, c.addresses...)
+	config.FollowsWholeMap = true
+	c.admin = c.connectClient(config)
 }
 
 func (c *testCluster) startController(index int) {
@@ -98,8 +105,11 @@ func (c *testCluster) newKeyConfig(key security.AccessKey, addresses ...string) 
 	return api.Config{Controllers: addresses, Credentials: credentials, Logger: discardLogger}
 }
 
-func (c *testCluster) connectKey(key security.AccessKey, addresses ...string) (client *api.Client) {
-	config := c.newKeyConfig(key, addresses...)
+func (c *testCluster) connectKey(key security.AccessKey, addresses ...string) *api.Client {
+	return c.connectClient(c.newKeyConfig(key, addresses...))
+}
+
+func (c *testCluster) connectClient(config api.Config) (client *api.Client) {
 	waitUntil(c.t, func() bool {
 		client, _ = api.Connect(c.t.Context(), config)
 		return client != nil

@@ -172,7 +172,7 @@ func TestRemovalWhileAllMembersAreDownYieldsToTheirRecord(t *testing.T) {
 	c.wipeAllControllers()
 	c.configs[0].RestoreFrom = backupPath
 	c.startAllControllers()
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 	c.declareLost(nodes[9])
 	c.requireRecoveryWaits(0)
 

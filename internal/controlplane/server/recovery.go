@@ -162,7 +162,8 @@ func (c *controller) buildRecoveredMap(from caller, submission *api.RecordSubmis
 			return nil, err
 		}
 	}
-	request := api.MapRequest{NeedsFullMap: true}
+	// A running node keeps the keys that it has cached, if the state has the history of its position.
+	request := api.MapRequest{NeedsFullMap: true, HasCaches: submission.Running != nil}
 	request.SetPosition(submission.Progress.Position)
 	delta := buildDelta(s, from, &request)
 	addNodeDelta(s, delta, from)

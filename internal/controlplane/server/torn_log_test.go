@@ -27,7 +27,7 @@ func TestControllerWhoseLogEndsInDamageCatchesUpBeforeItVotes(t *testing.T) {
 	c, log := startCluster(t, 3), new(logBuffer)
 	c.createObservedKeys(0, 1)
 	c.stops[1]()
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 	key := c.createObservedKeys(1, 0, 2)
 	c.stopAllControllers()
 	c.damageLogAfterCrash(t, 2, func(content []byte) []byte { return damageRecordOfKey(content, "editor-0") })

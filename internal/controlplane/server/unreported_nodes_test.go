@@ -42,7 +42,7 @@ func TestRecoveryLeavesAGroupToItsLaterMembers(t *testing.T) {
 	c.wipeAllControllers()
 	c.configs[0].RestoreFrom = backupPath
 	c.startAllControllers()
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 	waitForOutdated := c.restartNodes(outdated)
 	waitUntil(t, func() bool {
 		return slices.ContainsFunc(c.getStatus().Findings, func(finding api.Finding) bool {

@@ -20,7 +20,7 @@ func (c *testCluster) restartControllersWithout(stopped []*testNode) {
 	}
 	c.stopAllControllers()
 	c.startAllControllers()
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 }
 
 // wipeControllersWithout stops the nodes once they have recorded the present state.
@@ -31,7 +31,7 @@ func (c *testCluster) wipeControllersWithout(stopped []*testNode) {
 	}
 	c.wipeAllControllers()
 	c.startAllControllers()
-	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	c.connectAdmin()
 }
 
 // requireRecoveryWaits returns once heardCount nodes have been heard, and the quiet period has passed without an effect.

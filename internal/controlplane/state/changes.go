@@ -20,10 +20,12 @@ type Change struct {
 	// GroupNodes has the group's nodes before and after the change.
 	GroupNodes        []cluster.NodeID
 	DeletedAllocation *api.Allocation
-	KeyID             string
-	ReplacedKey       []byte
-	IsMaintenance     bool
-	IsClusterVersion  bool
+	// DataAllocation is one that was stored.
+	DataAllocation   *api.Allocation
+	KeyID            string
+	ReplacedKey      []byte
+	IsMaintenance    bool
+	IsClusterVersion bool
 }
 
 // ChangeLog has every change above StartRevision, in order.

@@ -346,6 +346,9 @@ func (s *State) insertAllocation(record *AllocationRecord) {
 	s.Allocations.ReplaceOrInsert(record)
 	s.AllocationsByGroup.insert(record.ID.Group, record.ID, record)
 	s.toggleCatalogDigest(record.MakeCatalogEntry())
+	if api.IsDataName(record.Name) {
+		s.Changes.append(Change{revision: s.Revision, DataAllocation: &record.Allocation})
+	}
 	delete(s.ProvisionalAllocations, record.ID)
 	if record.HasProvisionalName() {
 		s.ProvisionalAllocations[record.ID] = record

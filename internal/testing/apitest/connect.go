@@ -19,5 +19,5 @@ func Connect(ctx context.Context, configPath string) (*api.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return api.Connect(ctx, api.Config{Controllers: config.Controllers, Credentials: credentials})
+	return api.Connect(ctx, api.Config{Controllers: config.Controllers, Credentials: credentials, FollowsWholeMap: true})
 }

@@ -45,8 +45,6 @@ func adaptTLSConfig(config *tls.Config, protocols []string) *tls.Config {
 	config.NextProtos = protocols
 	config.MinVersion = tls.VersionTLS13
 	config.DynamicRecordSizingDisabled = true
-	// A resumed session would skip the verification of the certificate.
-	config.SessionTicketsDisabled = true
 	return config
 }
 

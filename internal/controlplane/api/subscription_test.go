@@ -1,0 +1,57 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+func newSubscribedClient(t *testing.T) *Client {
+	c := &Client{
+		transport: &transport{}, allocations: newCache[Allocation](t.Context(), nil), keys: newCache[Key](t.Context(), nil),
+		subscriber: newSubscriber(false),
+	}
+	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
+	return c
+}
+
+func TestDeltaOfAnEarlierSubscriptionDoesNotAdvanceThePosition(t *testing.T) {
+	c := newSubscribedClient(t)
+	require.False(t, c.subscriber.addAllocation(cluster.AllocationID{Group: 1}))
+	require.True(t, c.applySubscribedDelta(&MapDelta{Revision: 5, Groups: []*cluster.Group{{ID: 1}}}, 1))
+	require.False(t, c.applySubscribedDelta(&MapDelta{Revision: 6}, 0))
+	require.EqualValues(t, 5, c.getPosition().Revision)
+
+	require.False(t, c.subscriber.addAllocation(cluster.AllocationID{Group: 2}))
+	require.False(t, c.applySubscribedDelta(&MapDelta{Revision: 4, Groups: []*cluster.Group{{ID: 2}}}, 2), "it may lack a change of group 2")
+	require.True(t, c.applySubscribedDelta(&MapDelta{Revision: 5, Groups: []*cluster.Group{{ID: 2}}}, 2))
+	require.Len(t, c.GetMap().Groups, 2)
+}
+
+func TestClientTakesTheWholeMapFromAControllerWithoutSubscriptions(t *testing.T) {
+	controller := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request MapRequest
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&request))
+		delta := &MapDelta{Revision: request.Revision}
+		if request.NeedsFullMap {
+			delta.IsFull, delta.Groups, delta.Replaces = true, []*cluster.Group{{ID: 1}, {ID: 2}}, new(request.GetPosition())
+		}
+		WriteJSON(w, http.StatusOK, delta)
+	}))
+	defer controller.Close()
+	c := newSubscribedClient(t)
+	c.transport = &transport{addresses: []string{strings.TrimPrefix(controller.URL, "https://")}, client: controller.Client()}
+	c.transport.preferred.Store(&c.transport.addresses[0])
+	c.applySubscribedDelta(&MapDelta{Revision: 5, IsFull: true}, 0)
+
+	require.NoError(t, c.LoadGroupOf(t.Context(), cluster.AllocationID{Group: 1}))
+	require.Len(t, c.GetMap().Groups, 2)
+	require.Nil(t, c.newMapRequest().Subscription)
+}

@@ -1,0 +1,123 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+)
+
+// The clients of a controller reconnect at one for each reconnectInterval, so that their handshakes delay no node's heartbeat.
+// A client that needs the controllers meanwhile calls them at once.
+const (
+	reconnectInterval  = 2 * time.Millisecond
+	maxReconnectPeriod = 20 * time.Second
+)
+
+func (c *controller) getReconnectPeriod() time.Duration {
+	return min(time.Duration(c.watchCount.Load())*reconnectInterval, maxReconnectPeriod)
+}
+
+// buildDelta is state.buildDelta for a caller that may have the map. The mirror must be synchronized if it lacks the caller's position.
+func (c *controller) buildDelta(from caller, request *api.MapRequest, isFinal bool) (*api.MapDelta, error) {
+	c.mirror.Mutex.RLock()
+	defer c.mirror.Mutex.RUnlock()
+	s := c.mirror.State
+	if err := checkPosition(s, from, request.GetPosition()); err != nil {
+		return nil, err
+	}
+	// A recovery can reveal that a registration was accepted on an old record, and then adds the node's groups to its map.
+	if from.kind == nodes && request.Incarnation != 0 {
+		if err := checkIncarnation(from, s.Disks[cluster.NodeID(from.ID)], request.Incarnation); err != nil {
+			return nil, err
+		}
+	}
+	delta := buildDelta(s, from, request)
+	delta.ReconnectPeriod = c.getReconnectPeriod()
+	if isFinal || !delta.IsEmpty() {
+		addNodeDelta(s, delta, from)
+	}
+	return delta, nil
+}
+
+func (c *controller) getMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+	c.peers.Refreshes.RecordRefresh(getProcess(from), getConnection(ctx).remoteAddress, request)
+	return c.buildDelta(from, request, true)
+}
+
+func (c *controller) watchMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+	c.watchCount.Add(1)
+	defer c.watchCount.Add(-1)
+	return c.waitForDelta(ctx, from, *request, api.WatchMapEndpoint.Wait)
+}
+
+// waitForDelta returns the first delta that is not empty, or an empty one after timeout or a change of leader.
+func (c *controller) waitForDelta(ctx context.Context, from caller, request api.MapRequest, timeout time.Duration) (*api.MapDelta, error) {
+	deadline, expired, leaderChanged := time.Now().Add(timeout), time.After(timeout), c.member.WatchLeader()
+	watchChanges, stopWatching := c.subscribeToChanges(from, request.Subscription)
+	defer stopWatching()
+	for isFinal := false; ; {
+		changed := watchChanges()
+		var roundStarted <-chan struct{}
+		var reportRequests []*api.ReportRequest
+		var requestReleased <-chan time.Time
+		if collector := c.getReportCollector(from); collector != nil {
+			roundStarted = collector.RoundStarted.GetChannel()
+			reportRequests, requestReleased = collector.ListRequests(cluster.NodeID(from.ID), request.ReportRound)
+		}
+		delta, err := c.buildDelta(from, &request, isFinal || len(reportRequests) > 0)
+		if err != nil {
+			return nil, err
+		}
+		delta.ReportRequests = reportRequests
+		if isFinal || !delta.IsEmpty() {
+			return delta, nil
+		}
+		request.SetPosition(delta.GetPosition())
+		select {
+		case <-changed:
+		case <-roundStarted:
+		case <-requestReleased:
+		case <-leaderChanged:
+			// A heartbeat must find the new leader at once.
+			isFinal, leaderChanged = from.kind&(nodes|gateways) != 0, nil
+			expired = time.After(min(rand.N(c.getReconnectPeriod()+1), time.Until(deadline)))
+		case <-expired:
+			isFinal = true
+		case <-ctx.Done():
+			return nil, api.NewError(api.ErrUnavailable, "poll was canceled")
+		}
+	}
+}
+
+// subscribeToChanges returns a function whose channel signals the next change that may concern the caller.
+// Users are so many that each is woken only by its own topics.
+func (c *controller) subscribeToChanges(from caller, subscription *api.Subscription) (watch func() <-chan struct{}, stop func()) {
+	if from.kind != users || subscription == nil {
+		return c.mirror.Changed.GetChannel, func() {}
+	}
+	signal := make(chan struct{}, 1)
+	topics := etcdmember.ReadState(c.mirror, func(s *state.State) []state.Topic { return listTopics(s, from, subscription) })
+	return func() <-chan struct{} { return signal }, c.mirror.Polls.Subscribe(signal, topics...)
+}
+
+// checkPosition keeps a map from a process that has seen a later state.
+func checkPosition(s *state.State, from caller, position api.HistoryPosition) error {
+	if from.kind != nodes {
+		return checkClientPosition(s, position)
+	}
+	return recovery.CheckPosition(s, recovery.Call{Node: cluster.NodeID(from.ID)}, position)
+}
+
+// checkClientPosition makes a client that has seen a later state keep it until the nodes have been heard, since it has no records to offer.
+func checkClientPosition(s *state.State, position api.HistoryPosition) error {
+	if s.IncludesPosition(position) || recovery.ReplaceLaterMap.IsPermitted(s) {
+		return nil
+	}
+	return api.NewError(api.ErrUnavailable, "the controllers lack changes that this client has seen, and wait for the nodes")
+}
