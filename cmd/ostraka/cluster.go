@@ -50,6 +50,6 @@ func newClusterCommand() *cobra.Command {
 	command.Flags().StringVar(&directory, directoryFlag, ".", "output `directory`; existing credentials are never overwritten")
 	command.Flags().StringSliceVar(&controllers, "controllers", nil, "comma-separated API `addresses` that the controllers will advertise")
 	requireFlags(command, "controllers")
-	return newParentCommand("cluster", "Set up a cluster on real machines, and back up and recover its controllers",
-		append([]*cobra.Command{command}, newRecoveryCommands()...)...)
+	return newParentCommand("cluster", "Set up a cluster on real machines, upgrade it, and back up and recover its controllers",
+		append([]*cobra.Command{command, newUpgradeCommand()}, newRecoveryCommands()...)...)
 }

@@ -82,6 +82,7 @@ func TestFeaturesOfEachReleaseOpen(t *testing.T) {
 			}
 			c.MustRun("repair", "resume")
 			c.WaitHealthy()
+			c.MustRun("cluster", "upgrade")
 			requireFeatureFixtureProtections(t, c)
 			requireFeatureFixtureWorkingCopy(t, c)
 			requireFeatureFixtureAcceptsEdits(t, c)

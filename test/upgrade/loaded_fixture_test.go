@@ -130,6 +130,7 @@ func checkLoadedFixture(t *testing.T, archivePath string, downNodes ...string) {
 	decidedCounts := countLoadedFiles(t, connection, acknowledgedCounts)
 
 	c.Start(downNodes...)
+	harness.WaitUntilTrue(t, "the cluster is upgraded", func() bool { return c.Run("cluster", "upgrade").ExitCode == 0 })
 	c.MustRun("repair", "resume")
 	for writer := range loadedAllocationCount {
 		harness.WaitUntilConverged(t, connection.Allocation(makeLoadedFile(writer, 0).allocation), 1)

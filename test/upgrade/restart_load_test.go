@@ -54,6 +54,11 @@ type restartLoad struct {
 	files sync.Map
 }
 
+func newRestartLoad(t *testing.T) *restartLoad {
+	ctx, cancel := context.WithCancel(t.Context())
+	return &restartLoad{t: t, ctx: ctx, cancel: cancel}
+}
+
 func (l *restartLoad) startWorker(name string, interval time.Duration, runStep func(index int64) error) {
 	count := new(atomic.Int64)
 	l.counts = append(l.counts, count)
@@ -95,8 +100,7 @@ func startRestartLoad(t *testing.T, c *clustertest.Cluster) *restartLoad {
 	for _, name := range c.GetManifest().GetNames(devcluster.RoleGateway) {
 		harness.WaitForReadiness(t, c.GetProcess(name), http.StatusOK)
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	load := &restartLoad{t: t, ctx: ctx, cancel: cancel}
+	load := newRestartLoad(t)
 	for _, f := range []harness.Frontend{newBalancedFrontend(t, c, 0), newBalancedFrontend(t, c, 1),
 		harness.NewGoFrontend(t, c, restartedAllocation)} {
 		load.startWriter(f, harness.InlineSize, requestInterval)

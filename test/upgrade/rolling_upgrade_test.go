@@ -6,7 +6,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,12 +13,6 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 	"github.com/picoleta/ostraka/test/harness"
-)
-
-const (
-	raisedMessage = "every process supports this cluster version"
-	// raiseWindow exceeds the time in which the controllers raise the cluster version once they may.
-	raiseWindow = 5 * time.Second
 )
 
 // revertedProcesses return to the old release once, which they may until the cluster version has risen.
@@ -69,7 +62,9 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 			}
 		}
 	}
-	harness.WaitUntilTrue(t, "the cluster version rises", func() bool { return harness.GetClusterStatus(c).ClusterVersion == nextVersion })
+	require.NotNil(t, harness.FindFinding(c, "upgrade_possible"))
+	require.Equal(t, fmt.Sprintf("raised the cluster version from %d to %d\n", wire.MaxVersion, nextVersion), c.MustRun("cluster", "upgrade"))
+	require.Nil(t, harness.FindFinding(c, "upgrade_possible"))
 	load.waitForProgress()
 	load.stop()
 	requireAllRunNextRelease(t, c)
@@ -81,20 +76,19 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	}
 	require.Nil(t, harness.FindFinding(c, "incompatible_version"))
 
-	// The controllers must get the version from the nodes, and not by raising it again.
-	raiseCount := harness.CountAllLogMatches(t, c, harness.ControllerNames, raisedMessage)
+	// The controllers must get the version from the nodes.
 	c.Wipe(harness.ControllerNames...)
 	startWithBinary(t, c, nextBinary, harness.ControllerNames...)
 	harness.WaitUntilRecovered(t, c)
 	require.Equal(t, nextVersion, harness.GetClusterStatus(c).ClusterVersion)
-	require.Equal(t, raiseCount, harness.CountAllLogMatches(t, c, harness.ControllerNames, raisedMessage))
 	harness.RequireFiles(t, c, restartedAllocation, load.getFiles())
 }
 
 func requireUpgradeWaitsFor(t *testing.T, c *clustertest.Cluster, downNode string) {
-	for start := time.Now(); time.Since(start) < raiseWindow; {
-		require.Equal(t, wire.MaxVersion, harness.GetClusterStatus(c).ClusterVersion)
-	}
+	refusal := c.Run("cluster", "upgrade", "--force")
+	harness.RequireExitCode(t, harness.ExitUsage, refusal)
+	require.Contains(t, refusal.Stderr, fmt.Sprintf("but node %s last ran release %s.", downNode, wire.GetBuild()))
+	require.Nil(t, harness.FindFinding(c, "upgrade_possible"))
 	finding := harness.FindFinding(c, "upgrade_pending")
 	require.NotNil(t, finding)
 	require.Equal(t, "node "+downNode, finding.Subject)

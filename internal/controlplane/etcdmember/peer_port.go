@@ -67,7 +67,8 @@ type PeerPort struct {
 	// Refusals has those of the API too, for this controller's report.
 	Refusals refusalLog
 	// Refreshes are those of the API, for this controller's report.
-	Refreshes refreshLog
+	Refreshes  refreshLog
+	OldClients oldClientLog
 }
 
 // OpenPeerPort serves the other controllers until Close.

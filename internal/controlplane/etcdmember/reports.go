@@ -24,6 +24,9 @@ type ControllerReport struct {
 	Refusals []Refusal     `json:"refusals,omitempty"`
 	// Refreshes show the processes that reach this controller, also if they do not reach the leader.
 	Refreshes []MapRefresh `json:"refreshes,omitempty"`
+	// OldClients has some of the OldClientCount connections.
+	OldClients     []OldClient `json:"old_clients,omitempty"`
+	OldClientCount int         `json:"old_client_count,omitempty"`
 }
 
 // MakeReport describes this controller.
@@ -31,6 +34,7 @@ func (p *PeerPort) MakeReport(member *Member) *ControllerReport {
 	report := &ControllerReport{IsVoting: member.checkQuorum() == nil && member.IsVoter() && !p.isDisputed.Load()}
 	report.Build, report.Refusals = wire.GetBuild(), p.Refusals.listRefusals()
 	report.Refreshes = p.Refreshes.listRefreshes(time.Now())
+	report.OldClients, report.OldClientCount = p.OldClients.listClients()
 	if certificate := p.Config.DashboardCertificate; certificate != nil {
 		report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--dashboard-tls-cert", time.Now())
 	}

@@ -25,10 +25,12 @@ const (
 type versionInputs struct {
 	clusterVersion wire.Version
 	builds         state.Builds
+	// isNew means that the controllers will raise the version by themselves.
+	isNew bool
 }
 
 func copyVersions(s *state.State) versionInputs {
-	return versionInputs{s.Header.ClusterVersion, state.NewTransaction(s, nil).ListBuilds()}
+	return versionInputs{s.Header.ClusterVersion, state.NewTransaction(s, nil).ListBuilds(), s.Header.IsNew}
 }
 
 func (b *statusBuilder) summarizeVersions(inputs versionInputs) {
@@ -49,7 +51,31 @@ func (b *statusBuilder) summarizeVersions(inputs versionInputs) {
 			})
 		}
 	}
+	if lowest := b.Builds[0].MaxVersion; lowest == highest && lowest > b.ClusterVersion && !inputs.isNew {
+		b.addUpgradeFinding(highest)
+	}
 	b.summarizeRefusals()
+}
+
+// addUpgradeFinding adds none while a controller does not answer, because its release is unknown.
+func (b *statusBuilder) addUpgradeFinding(version wire.Version) {
+	finding := api.Finding{
+		Kind: api.FindingUpgradePossible, Severity: api.HealthHealthy, Subject: "cluster",
+		Description: fmt.Sprintf("its version is %d, and every process supports %d", b.ClusterVersion, version),
+		NextStep:    "run `ostraka cluster upgrade`, after which no process can return to an earlier release",
+	}
+	oldClientCount := 0
+	for _, report := range b.controllerReports {
+		if report == nil {
+			return
+		}
+		oldClientCount += report.OldClientCount
+	}
+	if oldClientCount > 0 {
+		finding.Description += fmt.Sprintf(", which would refuse the clients of %d open connections", oldClientCount)
+		finding.NextStep = "upgrade those clients, which the command names; then " + finding.NextStep
+	}
+	b.addFindings(finding)
 }
 
 // countProcesses returns the builds in ascending order of version.

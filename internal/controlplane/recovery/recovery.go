@@ -25,7 +25,7 @@ func Begin(t *state.Transaction, lostSerial uint64) {
 	h := &t.Header
 	nextSerial := max(max(h.ChangeSerial, lostSerial)+RestoredSerialGap, uint64(max(t.Now.UnixMicro(), 0)))
 	h.Restorations = append(slices.Clip(h.Restorations), state.Restoration{SurvivingSerial: h.ChangeSerial, NextSerial: nextSerial})
-	h.ChangeSerial, h.VerifiedTerm = nextSerial, 0
+	h.ChangeSerial, h.VerifiedTerm, h.IsNew = nextSerial, 0, false
 	assignProofsToRecovery(h)
 	skipIDs(h, getCounters(h))
 	if !h.Recovery.IsActive {

@@ -87,6 +87,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.LookUpGroupEndpoint, nodes, leaderOnly, c.lookUpGroup)
 	addRoute(c, mux, api.DiscardGroupEndpoint, admins, leaderOnly, c.discardGroup)
 	addRoute(c, mux, api.AdoptAllocationEndpoint, admins, leaderOnly, c.adoptAllocation)
+	addRoute(c, mux, api.UpgradeEndpoint, admins, leaderOnly, addSyncRound(c, keyRecorders, c.upgradeCluster))
 	return c.requireCompatibleBuild(mux)
 }
 
@@ -176,6 +177,7 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 	}
 	from, err := c.authenticatePeer(peer)
 	from.build, _ = api.ParseBuildHeader(r.Header) // requireCompatibleBuild has checked it.
+	c.recordOldClient(r, from)
 	if err := c.checkRevocationsAreKnown(from, r.URL.Path); err != nil {
 		return caller{}, err
 	}

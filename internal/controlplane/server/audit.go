@@ -62,6 +62,8 @@ func (c *controller) describeRequest(request any) []any {
 		return []any{"allocation", request.ProvisionalName, "name", request.Name}
 	case *api.DiscardRequest:
 		return []any{"group", request.Group, "nodes", request.Nodes}
+	case *api.UpgradeOptions:
+		return []any{"force", request.Force}
 	case *string:
 		return []any{"subject", *request}
 	case *bool:

@@ -16,21 +16,10 @@ import (
 
 // The cluster version turns new formats on. Every registered node and gateway, and every controller, supports it:
 // a raise checks their builds, a registration checks the version, and each does so within its transaction.
-// It never falls, because nodes record it and a recovery takes the highest. journal/versions.md has the reasons.
+// It never falls, because nodes record it and a recovery takes the highest. A new cluster takes its first version by itself,
+// and each later raise needs an admin, because it ends the way back and can refuse clients. journal/versions.md has the reasons.
 
-const (
-	versionInterval = 200 * time.Millisecond
-	// raiseDelay lets the gateways that a recovery has lost register again. It exceeds their longest backoff.
-	raiseDelay = 3 * time.Second
-)
-
-// getRaiseDelay is 0 without a recovery, so that a new cluster's first writes have the newest rules.
-func getRaiseDelay(s *state.State) time.Duration {
-	if len(s.Header.Restorations) == 0 {
-		return 0
-	}
-	return raiseDelay
-}
+const versionInterval = 200 * time.Millisecond
 
 // findSupportedVersion returns the version to which the cluster may rise if all controllers support controllerVersion.
 func findSupportedVersion(t *state.Transaction, controllerVersion wire.Version) wire.Version {
@@ -44,11 +33,11 @@ func findSupportedVersion(t *state.Transaction, controllerVersion wire.Version) 
 	return max(supported, t.Header.ClusterVersion)
 }
 
-// followClusterVersion records the version in the data directory, and raises it while this controller leads.
+// followClusterVersion records the version in the data directory, and sets that of a new cluster while this controller leads.
 func (c *controller) followClusterVersion(ctx context.Context) error {
 	ticker := time.NewTicker(versionInterval)
 	defer ticker.Stop()
-	for unsupportedAt := time.Now(); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -61,27 +50,15 @@ func (c *controller) followClusterVersion(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		supported := c.fetchSupportedVersion(ctx, current)
-		if supported <= current {
-			unsupportedAt = time.Now()
-		} else if time.Since(unsupportedAt) >= etcdmember.ReadState(c.mirror, getRaiseDelay) {
-			c.storeClusterVersion(ctx, supported)
+		if c.peers.CheckLeading() == nil && etcdmember.ReadState(c.mirror, awaitsFirstVersion) {
+			c.storeFirstVersion(ctx, findControllerVersion(c.peers.FetchReports(ctx)))
 		}
 	}
 }
 
-// fetchSupportedVersion asks the other controllers only if all nodes and gateways support a higher version than current.
-func (c *controller) fetchSupportedVersion(ctx context.Context, current wire.Version) wire.Version {
-	if current == wire.MaxVersion || c.peers.CheckLeading() != nil {
-		return current
-	}
-	supported := etcdmember.ReadState(c.mirror, func(s *state.State) wire.Version {
-		return findSupportedVersion(state.NewTransaction(s, nil), wire.MaxVersion)
-	})
-	if supported <= current {
-		return current
-	}
-	return min(supported, findControllerVersion(c.peers.FetchReports(ctx)))
+// awaitsFirstVersion is false until enough nodes have registered, because controllers that have lost their state also look new.
+func awaitsFirstVersion(s *state.State) bool {
+	return s.Header.IsNew && recovery.RaiseVersion.IsPermitted(s)
 }
 
 // findControllerVersion returns the highest version that all controllers support, or 0 if one has not answered.
@@ -93,14 +70,17 @@ func findControllerVersion(reports map[string]*etcdmember.ControllerReport) wire
 	return slices.Min(versions)
 }
 
-func (c *controller) storeClusterVersion(ctx context.Context, controllerVersion wire.Version) {
-	version, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (wire.Version, error) {
+// setFirstVersion applies once, so a cluster that begins with a process of an earlier release needs an upgrade later.
+func setFirstVersion(t *state.Transaction, controllerVersion wire.Version) {
+	if t.Header.IsNew && recovery.RaiseVersion.CheckTransaction(t) == nil && controllerVersion != 0 {
 		t.RaiseClusterVersion(findSupportedVersion(t, controllerVersion))
-		return t.Header.ClusterVersion, nil
-	})
-	if err == nil {
-		c.logger.Info("every process supports this cluster version", "version", *version)
-	} else if ctx.Err() == nil {
-		c.logger.Warn("cannot raise the cluster version", "error", err)
+		t.Header.IsNew = false
+		t.PutHeader()
+	}
+}
+
+func (c *controller) storeFirstVersion(ctx context.Context, controllerVersion wire.Version) {
+	if err := c.writeIfChanged(ctx, func(t *state.Transaction) { setFirstVersion(t, controllerVersion) }); err != nil && ctx.Err() == nil {
+		c.logger.Warn("cannot set the version of the new cluster", "error", err)
 	}
 }

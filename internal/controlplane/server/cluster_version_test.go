@@ -87,7 +87,6 @@ func TestWhichBuildsAreServed(t *testing.T) {
 	require.NoError(t, checkBuild(s, newBuild, node, futureBuild), "the node may have recorded version 3")
 
 	s.Header.ClusterVersion = 3
-	require.NoError(t, checkBuild(s, newBuild, client, oldBuild), "a raise must not fail the requests of a client")
 	require.ErrorContains(t, checkBuild(s, newBuild, node, oldBuild),
 		"release old (wire version 2), and the cluster version is 3: it is too old")
 }

@@ -18,8 +18,8 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// checkBuild decides whether a controller of build own serves a caller. A client only needs a common wire version,
-// because nobody knows all clients. A process of the cluster must also support the cluster version.
+// checkBuild decides whether a controller of build own serves a caller. Each needs a common wire version.
+// A process of the cluster must also support the cluster version, and a client must be able to coordinate under it.
 func checkBuild(s *state.State, own cluster.Build, caller state.ProcessName, build cluster.Build) error {
 	subject := fmt.Sprintf("%s %.80q", caller.Role, caller.Name)
 	if caller.Role == security.RoleAccessKey {
@@ -29,9 +29,11 @@ func checkBuild(s *state.State, own cluster.Build, caller state.ProcessName, bui
 		return err
 	}
 	version := max(s.Header.ClusterVersion, own.MinVersion)
+	if caller.Role == security.RoleAccessKey {
+		return state.CheckClientVersion(build, version)
+	}
 	// A node must be able to show that the version is higher than an outdated state says. Its registration checks again.
-	mayBeSupported := build.MinVersion > version && !recovery.RaiseVersion.IsPermitted(s)
-	if caller.Role == security.RoleAccessKey || mayBeSupported {
+	if build.MinVersion > version && !recovery.RaiseVersion.IsPermitted(s) {
 		return nil
 	}
 	return state.CheckClusterVersion(subject, build, version)

@@ -42,7 +42,7 @@ func (t *Transaction) StartBranch() {
 	t.Branches.Put(t.Header.Branch, BranchRecord{End: t.Base.GetPosition()})
 	t.Header.Branch = t.Random.Uint64() | 1
 	if t.Base.Header.FormatVersion == 0 {
-		t.Header.Origin = t.Header.Branch
+		t.Header.Origin, t.Header.IsNew = t.Header.Branch, true
 	}
 	t.Header.LastSerial += t.Random.Uint64N(maxSerialLeap)
 	// Release 0.1.0 did not count the groups.

@@ -38,6 +38,8 @@ type Header struct {
 	LastGroupID   cluster.GroupID     `json:"last_group_id,omitempty"`
 	// ClusterVersion is 0 in a state of release 0.1.0.
 	ClusterVersion wire.Version `json:"cluster_version,omitempty"`
+	// IsNew is set from the first write until the cluster has taken its first version, or a recovery shows that it is not new.
+	IsNew bool `json:"is_new,omitempty"`
 	// Origin is api.NodeDelta.Origin.
 	Origin uint64 `json:"origin,omitempty"`
 	// Branch is the part of the history that the last writer continues. VerifiedTerm is the last Raft term in which nodes verified the state.

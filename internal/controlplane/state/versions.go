@@ -48,6 +48,15 @@ func CheckClusterVersion(subject string, build cluster.Build, version wire.Versi
 	return api.NewError(api.ErrIncompatible, "%s is release %s, and the cluster version is %d: %s", subject, build, version, advice)
 }
 
+// CheckClientVersion returns api.ErrIncompatible if the cluster version refuses a client of build.
+func CheckClientVersion(build cluster.Build, version wire.Version) error {
+	if build.MaxVersion >= wire.GetMinClientVersion(version) {
+		return nil
+	}
+	return api.NewError(api.ErrIncompatible, "this client is release %s, and the cluster version is %d: it is too old, so upgrade it to release %s",
+		build, version, wire.Release)
+}
+
 // CheckStoredVersion refuses a state that this controller could misread. Its first write raises an earlier version to wire.MinVersion.
 func CheckStoredVersion(version wire.Version) error {
 	return CheckClusterVersion("this controller", wire.GetBuild(), max(version, wire.MinVersion))

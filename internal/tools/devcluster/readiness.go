@@ -13,6 +13,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 const (
@@ -113,7 +114,8 @@ func waitUntilWritable(ctx context.Context, manifest *Manifest) error {
 				status.NodesUp, settings.NodeCount, status.GatewaysUp, settings.GatewayCount, strings.Join(status.Causes, "; "))
 		}
 		writableAt = cmp.Or(writableAt, time.Now())
-		mayRise := len(status.Builds) > 0 && status.ClusterVersion < status.Builds[0].MaxVersion
+		mayRise := len(status.Builds) > 0 && status.ClusterVersion < status.Builds[0].MaxVersion &&
+			!slices.ContainsFunc(status.Findings, func(finding client.Finding) bool { return finding.Kind == api.FindingUpgradePossible })
 		if mayRise && status.NodesUp >= cluster.MemberCount && time.Since(writableAt) < raiseTimeout {
 			return fmt.Errorf("the cluster version is still %d", status.ClusterVersion)
 		}
