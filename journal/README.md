@@ -50,7 +50,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [large-files](large-files.md) | Buffers, read-ahead and connections of large transfers | Superseded in part by [staging.md](staging.md), for the sending of stripes |
 | [network-delay](network-delay.md) | A TUN device delays loopback for benchmarks, and tests count rounds in lockstep | Current |
 | [transport](transport.md) | The codec, the connections and their health | Superseded in part by [versions.md](versions.md), for the negotiation of versions |
-| [versions](versions.md) | One table of messages, negotiated wire versions, and a cluster version | Current |
+| [versions](versions.md) | One table of messages, negotiated wire versions, and a cluster version | Superseded in part by [cluster-upgrade.md](cluster-upgrade.md), for when the version rises |
+| [cluster-upgrade](cluster-upgrade.md) | An admin raises the cluster version, after a check of the connected clients | Current |
 | [wake-ups](wake-ups.md) | A lone message is written without a hand-off | Current |
 | [paused-node](paused-node.md) | What a paused node and a new connection cost | Current |
 | [admission](admission.md) | Requests are admitted by their queueing delay, fairly by allocation and key | Current |

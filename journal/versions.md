@@ -1,6 +1,6 @@
 # One table of messages, and versions
 
-Status: current
+Status: superseded in part by [cluster-upgrade.md](cluster-upgrade.md), for when the version rises
 
 ## Problem
 

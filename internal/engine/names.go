@@ -71,11 +71,7 @@ func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) er
 	request := &wire.NameAllocation{
 		Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli(), PredecessorSerial: entry.PredecessorSerial,
 	}
-	if e.control.LoadGroupOf(ctx, entry.ID) != nil {
-		return errNameNotStored
-	}
-	// That load may have outlasted a recovery of the controllers, which has heard the members without the name.
-	if current, err := e.control.ReloadAllocation(ctx, entry.Name); err != nil || current.ID != entry.ID {
+	if e.control.LoadCreatedGroup(ctx, entry) != nil {
 		return errNameNotStored
 	}
 	return collectNameHolders(ctx, func(slot cluster.Slot, done func(error)) (getHealth func() wire.Health) {

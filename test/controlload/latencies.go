@@ -48,7 +48,9 @@ func (r *latencyRecorder) takeSummary(label string) string {
 		return ""
 	}
 	slices.Sort(latencies)
-	getPercentile := func(percent int) time.Duration { return latencies[(len(latencies)-1)*percent/100].Round(100 * time.Microsecond) }
+	getPercentile := func(percent int) time.Duration {
+		return latencies[(len(latencies)-1)*percent/100].Round(100 * time.Microsecond)
+	}
 	summary := fmt.Sprintf("; %d %s, p50 %v, p99 %v, max %v, %d failed",
 		len(latencies), label, getPercentile(50), getPercentile(99), getPercentile(100), r.failureCount)
 	if r.lastError != nil {

@@ -63,6 +63,22 @@ func (c *Client) LoadGroupOf(ctx context.Context, allocation cluster.AllocationI
 	return c.Refresh(ctx)
 }
 
+// LoadCreatedGroup is LoadGroupOf between the creation of an allocation and its naming on the members. A refresh can outlast
+// a recovery of the controllers, which hears the members without the name. So the name is looked up again after one.
+func (c *Client) LoadCreatedGroup(ctx context.Context, created Allocation) error {
+	if c.subscriber.addAllocation(created.ID) && c.hasGroupOf(created.ID) {
+		return nil
+	}
+	if err := c.Refresh(ctx); err != nil {
+		return err
+	}
+	current, err := c.ReloadAllocation(ctx, created.Name)
+	if err == nil && current.ID != created.ID {
+		return NewError(ErrNotFound, "allocation %q has ID %s, expected %s", created.Name, current.ID, created.ID)
+	}
+	return err
+}
+
 func (c *Client) hasGroupOf(allocation cluster.AllocationID) bool {
 	group := c.GetGroup(allocation.Group)
 	return group != nil && group.Epoch >= allocation.CreationEpoch

@@ -103,6 +103,8 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 			t.failOver(address, refusal)
 		}
 		if endpoint.IsBackground {
+			// Clients that kept a connection to each controller that they have tried would exhaust its descriptors.
+			t.client.CloseIdleConnections()
 			wait.Sleep(ctx, rand.N(time.Duration(max(t.reconnectPeriod.Load(), 1))))
 		}
 		if attemptCount%(len(t.addresses)+1) == 0 {

@@ -95,7 +95,7 @@ func NewEtcdConfig(config Config, credentials *security.Credentials) (*embed.Con
 	// etcd bounds its log by count, not bytes: see padRaftLog. The defaults are 5,000 and 10,000.
 	c.SnapshotCatchUpEntries, c.SnapshotCount = 200, 500
 	c.QuotaBackendBytes = config.DatabaseQuota
-	// Only the mirror reads old revisions, and it reloads if it falls behind a compaction.
+	// Only the mirror reads old revisions. It replays them at its start, for clients whose polls last 30 s, and reloads if it falls behind.
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
 	tlsDirectory := filepath.Join(config.DataDirectory, "tls")
 	c.PeerTLSInfo = transport.TLSInfo{

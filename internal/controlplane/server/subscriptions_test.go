@@ -159,7 +159,8 @@ func TestLargestSubscriptionFitsInAUsersRequest(t *testing.T) {
 	encoded, err := json.Marshal(api.MapRequest{
 		Revision: math.MaxInt64, Branch: math.MaxUint64, ChangeSerial: math.MaxUint64,
 		Subscription: &api.Subscription{
-			Allocations: slices.Repeat([]cluster.AllocationID{largestID}, api.MaxSubscriptionSize-1), NewAllocations: []cluster.AllocationID{largestID},
+			Allocations:    slices.Repeat([]cluster.AllocationID{largestID}, api.MaxSubscriptionSize-1),
+			NewAllocations: []cluster.AllocationID{largestID},
 		},
 	})
 	require.NoError(t, err)

@@ -86,7 +86,8 @@ func checkClientsAreUpgraded(reports map[string]*etcdmember.ControllerReport) er
 		}
 		connectionCount += report.OldClientCount
 		for _, client := range report.OldClients {
-			obstacles = append(obstacles, fmt.Sprintf("%s has release %s and key %s (%q)", client.Address, client.Release, client.KeyID, client.KeyName))
+			obstacles = append(obstacles,
+				fmt.Sprintf("%s has release %s and key %s (%q)", client.Address, client.Release, client.KeyID, client.KeyName))
 		}
 	}
 	if connectionCount == 0 {

@@ -53,8 +53,8 @@ func CheckClientVersion(build cluster.Build, version wire.Version) error {
 	if build.MaxVersion >= wire.GetMinClientVersion(version) {
 		return nil
 	}
-	return api.NewError(api.ErrIncompatible, "this client is release %s, and the cluster version is %d: it is too old, so upgrade it to release %s",
-		build, version, wire.Release)
+	return api.NewError(api.ErrIncompatible,
+		"this client is release %s, and the cluster version is %d: it is too old, so upgrade it to release %s", build, version, wire.Release)
 }
 
 // CheckStoredVersion refuses a state that this controller could misread. Its first write raises an earlier version to wire.MinVersion.
