@@ -295,8 +295,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A repeated creation undoes the deletion of its allocation](open-repeated-creation-undoes-deletion.md)
 - Open: [An attempt that times out at a paused gateway gets a false conflict](open-abandoned-attempt-is-a-false-conflict.md)
 - Open: [The close of a raced creation restores a deleted name](open-raced-creation-restores-deleted-name.md)
-- Open: [With three members down, a deletion keeps too much, or frees it slowly](open-deletion-beside-absent-members.md)
-- Open: [One lost save keeps all later saves through its temporary name](open-lost-file-keeps-later-saves.md)
+- [With three members down, a deletion keeps too much, or frees it slowly](open-deletion-beside-absent-members.md)
+- [One lost save keeps all later saves through its temporary name](open-lost-file-keeps-later-saves.md)
 - [Spread content was deleted on an unchecked member's list](release-from-unchecked-replica.md)
 - [The first write to a paused home replaced a later save](first-write-to-a-paused-home.md)
 - [A node that had left erased a batch that the members had lost](lost-tail-was-released.md)

@@ -1,6 +1,6 @@
 # With three members down, a deletion keeps too much, or frees it slowly
 
-Status: open. Both cases are new with da26b774, which protects a lost file's readable version from a deletion at its former path. Found by [an independent test](../tests/deleted-paths.md), by a model.
+Status: fixed from format 5 by [the log of renames](../rename-log.md), which needs no former files. `TestDeletionAtARotatedPathFreesSpaceAfterADeletedSnapshotWithoutThreeMembers` and `TestDeletedCopiesAreReleasedWithoutACheckOfHolders` replace the scripts. The second script then passed. The first kept 3 contents instead of 7, without a warning, and expected 2: the third is the snapshot's version, whose successor is a later file of its path on 7 members. Both cases were new with da26b774, which protects a lost file's readable version from a deletion at its former path. Found by [an independent test](../tests/deleted-paths.md), by a model.
 
 | Script | How it shows | Cause, by reading | Untried fix |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A new file at a lost file's former path releases its last readable version
 
-Status: fixed, except for the cases under "What remains". Found by an independent test, by a model: `prune_new_file_at_former_path_releases_lost_files_version`.
+Status: fixed. The cases under "What remains" need a rename before format 5, which has [a log of renames](../rename-log.md). Their tests have lost the prefix `KnownBug`, and state the outcome in each format. Found by an independent test, by a model: `prune_new_file_at_former_path_releases_lost_files_version`.
 
 A file had a readable version and a lost one. Its directory was renamed, and an unrelated file was stored at its path. After the retention, the readable version was released.
 

@@ -1,6 +1,6 @@
 # One lost save keeps all later saves through its temporary name
 
-Status: open. New with [the fix for a second rename](open-former-path-releases-readable-version.md), 70f3ce62. Found by [an independent test](../tests/second-renames.md), by a model: `prune_lost_file_keeps_all_saves_by_rename`.
+Status: fixed from format 5 by [the log of renames](../rename-log.md), whose releases name ranges of versions. The test is now `TestLostFileKeepsNoLaterSavesThroughItsTemporaryPath`. The bug was new with [the fix for a second rename](open-former-path-releases-readable-version.md), 70f3ce62. Found by [an independent test](../tests/second-renames.md), by a model: `prune_lost_file_keeps_all_saves_by_rename`.
 
 `upload.tmp` was renamed to `first`, which lost its fragments. After 20 saves through `upload.tmp` to `report`, 21 contents stayed instead of 2, with all members up.
 The lost file had no earlier version, so nothing was protected, although the warning says that its earlier versions are kept. Nothing is lost, the status has a notice, and deleting `first` frees the space.

@@ -1,6 +1,6 @@
 # The rename of a lost file released its only readable version
 
-Status: current
+Status: superseded from format 5 by [the log of renames](../rename-log.md)
 
 **Found by** an independent test, by a model: `core_rename_of_lost_file_releases_readable_version`. The current version of a file had five fragments, so its expired predecessor was kept. Ten seconds after a rename of its directory, that was gone.
 

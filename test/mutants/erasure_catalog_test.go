@@ -6,13 +6,13 @@ const renamedLostFileTest = "internal/node/gc.TestRenameOfALostFileReleasesNoEar
 
 var _ = registerMutants([]mutant{
 	{"rename-counts-as-deletion", "internal/node/gc.TestUnexpiredRenameOfAFileOnSevenMembersReleasesNoEarlierVersion", []edit{
-		{"replication/history/successors.go", " && f.applyRenames(path, version) == path", ""},
+		{"replication/history/format_4_successors.go", " && f.applyRenames(path, version) == path", ""},
 	}},
 	{"prune-releases-versions-of-renamed-file", renamedLostFileTest, []edit{
-		{"replication/history/prune.go", "!a.keepAtAbsentPath(path, version)", "true"},
+		{"replication/history/prune.go", "a.keepAtAbsentPath(path, version)", "false"},
 	}},
 	{"prune-releases-moved-file", renamedLostFileTest, []edit{
-		{"replication/history/moved_files.go", "return a.keepMovedFile(path, version)", "return false"},
+		{"replication/history/format_4_moved_files.go", "return a.keepMovedFile(path, version)", "return false"},
 	}},
 	{"batch-moves-unrecorded-file", "internal/node/gc.TestLostFileThatOneBatchWritesAndRenamesKeepsItsEarlierVersions", []edit{
 		{"replication/history/apply_files.go", "a.recordMovedExtents(file.path, file.current)", ""},
@@ -30,13 +30,13 @@ var _ = registerMutants([]mutant{
 		{"replication/history/prune.go", "a.discountSupersededExtents(file.Extents)", ""},
 	}},
 	{"moved-files-keep-each-other", "internal/node/gc.TestDeletionReleasesEachFormerPathOfALostFile", []edit{
-		{"node/gc/moved_files.go", "moved[user].IsMoved", "user == run.path"},
+		{"node/gc/format_4_moved_files.go", "moved[user].IsMoved", "user == run.path"},
 	}},
 	{"needed-path-keeps-no-other", "internal/node/gc.TestRenamedLostFileIsFollowedThroughALostReplacement", []edit{
-		{"node/gc/moved_files.go", "append(pending, dependents[path]...)", "pending[:]"},
+		{"node/gc/format_4_moved_files.go", "append(pending, dependents[path]...)", "pending[:]"},
 	}},
 	{"intact-stripe-keeps-moved-file", "internal/node/gc.TestTruncationOfARenamedLostFileReleasesItsEarlierVersions", []edit{
-		{"node/gc/moved_files.go", "end <= run.first || run.end <= first", "end < first"},
+		{"node/gc/format_4_moved_files.go", "end <= run.first || run.end <= first", "end < first"},
 	}},
 	{"request-expires-with-first-attempt", "internal/replication/history.TestResultOfARepetitionOutlastsItsCanceledAttempt", []edit{
 		{"replication/history/summaries.go", "return record.version > version", "return false"},

@@ -28,10 +28,30 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, retention time.Duration) *fixture {
+	return newFixtureInFormat(t, history.CurrentFormat, retention)
+}
+
+// newFixtureInFormat holds the cluster at the version of format, until the test clears ClusterVersions.
+func newFixtureInFormat(t *testing.T, format history.Format, retention time.Duration) *fixture {
 	c := nodetest.NewCluster(t, 1)
+	c.ClusterVersions = map[cluster.NodeID]wire.Version{}
+	for id := range c.Nodes {
+		c.ClusterVersions[id] = wire.Version(format)
+	}
 	f := &fixture{Cluster: c, t: t, client: c.NewClient(c.CreateAllocation())}
 	f.applyChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: &retention}})
 	return f
+}
+
+// runInEachFormat runs test without and with the rename log.
+func runInEachFormat(t *testing.T, test func(t *testing.T, format history.Format)) {
+	t.Parallel()
+	for _, format := range []history.Format{4, history.CurrentFormat} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			t.Parallel()
+			test(t, format)
+		})
+	}
 }
 
 func (f *fixture) applyChange(change history.Change) {

@@ -9,20 +9,9 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
-	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
-func newFormat3Fixture(t *testing.T) *fixture {
-	c := nodetest.NewCluster(t, 1)
-	c.ClusterVersions = map[cluster.NodeID]wire.Version{}
-	for id := range c.Nodes {
-		c.ClusterVersions[id] = wire.MinVersion
-	}
-	f := &fixture{Cluster: c, t: t, client: c.NewClient(c.CreateAllocation())}
-	f.applyChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: new(time.Second)}})
-	return f
-}
+func newFormat3Fixture(t *testing.T) *fixture { return newFixtureInFormat(t, 3, time.Second) }
 
 func TestRenameOfALostFileReleasesNoEarlierVersionInFormat3(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"before the expiry": 0, "after the expiry": time.Minute} {

@@ -43,11 +43,29 @@ func (c *Collector) newHolderCheck(owner cluster.AllocationID) *holderCheck {
 	}
 }
 
-// addSuccessors appends three elements to counts: those of kept.Current, kept.Replacement and kept.Former.
-func (h *holderCheck) addSuccessors(kept history.KeptPath) {
-	h.addFile(kept.Current)
-	h.addFile(kept.Replacement)
-	h.addFile(kept.Former)
+// fileHolders has the result for one file.
+type fileHolders struct {
+	holderCounts
+	unconfirmed []stripeRun
+}
+
+// successorHolders has the results for history.KeptRun.ListSuccessors.
+type successorHolders struct{ current, renamed, replacement, former fileHolders }
+
+func (h *holderCheck) addSuccessors(run history.KeptRun) {
+	for _, file := range run.ListSuccessors() {
+		h.addFile(file)
+	}
+}
+
+// getSuccessorHolders returns the results for the call of addSuccessors with runIndex.
+func (h *holderCheck) getSuccessorHolders(runIndex int) (holders successorHolders) {
+	files := []*fileHolders{&holders.current, &holders.renamed, &holders.replacement, &holders.former}
+	for offset, file := range files {
+		index := len(files)*runIndex + offset
+		*file = fileHolders{h.counts[index], h.unconfirmed[index]}
+	}
+	return holders
 }
 
 // addFile appends an element to counts. A file that is nil or empty counts as held by all members.

@@ -225,6 +225,7 @@ func (c *Collector) serveCheckPrune(request *wire.CheckPrune, done func(*wire.Ch
 	c.repairer.CatchUpForPrune(allocation)
 	var position kv.Position
 	var snapshot kv.Snapshot
+	var state history.State
 	c.replicas.WithReplica(allocation, func(locked *replica.Replica) {
 		header := locked.GetHeader()
 		if reply.MayLackKeys = locked.IsTruncated(); !isUsable(locked) {
@@ -232,13 +233,13 @@ func (c *Collector) serveCheckPrune(request *wire.CheckPrune, done func(*wire.Ch
 		}
 		reply.Committed, reply.IsComplete = header.State.Head.Version, header.MissingFragments == 0
 		if !reply.IsComplete && header.State.KeptFileCount > 0 {
-			snapshot = c.store.NewSnapshot()
+			snapshot, state = c.store.NewSnapshot(), header.State
 		}
 		// A replica that was evicted and loaded again has lost its own position.
 		position = c.store.Write(nil)
 	})
 	if snapshot != nil {
-		c.repairer.RebuildForPrune(allocation, history.ScanSuccessorBlobs(snapshot, allocation))
+		c.repairer.RebuildForPrune(allocation, history.ScanSuccessorBlobs(snapshot, allocation, &state))
 		snapshot.Close()
 	} else if len(request.Successors) > 0 {
 		c.repairer.RebuildForPrune(allocation, slices.Values(request.Successors))

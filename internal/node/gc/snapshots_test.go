@@ -108,65 +108,71 @@ func (f *fixture) renamePinnedFile(beforeRename func()) (version uint64) {
 }
 
 func TestDeletedSnapshotKeepsTheLastReadableVersionOfARenamedFile(t *testing.T) {
-	pinAgain := func(f *fixture) { f.createSnapshot(history.Snapshot{Name: "second"}) }
-	pinAndReplace := func(f *fixture) { pinAgain(f); f.client.Put("draft", "newer") }
-	for name, test := range map[string]struct {
-		beforeRename     func(*fixture)
-		deletesSecondPin bool
-	}{
-		"one snapshot":                    {func(*fixture) {}, false},
-		"kept before it is pinned":        {func(f *fixture) { f.KillNodes(8, 9, 10) }, false},
-		"moved file is pinned":            {pinAgain, false},
-		"moved file was pinned":           {pinAgain, true},
-		"intermediate version was pinned": {pinAndReplace, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, time.Second)
-			version := f.renamePinnedFile(func() { test.beforeRename(f) })
-			if test.deletesSecondPin {
-				f.deleteSnapshot("second")
-			}
-			f.requireFragmentCount(5*time.Minute, 2)
-			f.loseFile("final")
-			f.deleteSnapshot("first")
-			f.requireFragmentCount(10*time.Minute, 2)
-			f.requireEarlierContent("draft", version, "pinned")
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		pinAgain := func(f *fixture) { f.createSnapshot(history.Snapshot{Name: "second"}) }
+		pinAndReplace := func(f *fixture) { pinAgain(f); f.client.Put("draft", "newer") }
+		for name, test := range map[string]struct {
+			beforeRename     func(*fixture)
+			deletesSecondPin bool
+		}{
+			"one snapshot":                    {func(*fixture) {}, false},
+			"kept before it is pinned":        {func(f *fixture) { f.KillNodes(8, 9, 10) }, false},
+			"moved file is pinned":            {pinAgain, false},
+			"moved file was pinned":           {pinAgain, true},
+			"intermediate version was pinned": {pinAndReplace, true},
+		} {
+			t.Run(name, func(t *testing.T) {
+				f := newFixtureInFormat(t, format, time.Second)
+				version := f.renamePinnedFile(func() { test.beforeRename(f) })
+				if test.deletesSecondPin {
+					f.deleteSnapshot("second")
+				}
+				f.requireFragmentCount(5*time.Minute, 2)
+				f.loseFile("final")
+				f.deleteSnapshot("first")
+				f.requireFragmentCount(10*time.Minute, 2)
+				f.requireEarlierContent("draft", version, "pinned")
 
-			if f.getState().Snapshots.Count > 0 {
-				f.deleteSnapshot("second")
-			}
-			f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
-			f.requireFragmentCount(5*time.Minute, 0)
-			require.Zero(t, f.getState().KeptFileCount)
-		})
-	}
+				if f.getState().Snapshots.Count > 0 {
+					f.deleteSnapshot("second")
+				}
+				f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
+				f.requireFragmentCount(5*time.Minute, 0)
+				require.Zero(t, f.getState().KeptFileCount)
+			})
+		}
+	})
 }
 
 // A readable file counts only if it records its rename, because its path otherwise equals a deleted one.
 func TestDeletedSnapshotKeepsTheEarlierVersionOfAPinnedRenamedFileOnSevenMembers(t *testing.T) {
-	f := newFixture(t, time.Second)
-	version := f.renamePinnedFile(func() { f.createSnapshot(history.Snapshot{Name: "second"}) })
-	f.KillNodes(8, 9, 10)
-	f.deleteSnapshot("first")
-	f.requireFragmentCount(10*time.Minute, 2)
-	f.requireEarlierContent("draft", version, "pinned")
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		f := newFixtureInFormat(t, format, time.Second)
+		version := f.renamePinnedFile(func() { f.createSnapshot(history.Snapshot{Name: "second"}) })
+		f.KillNodes(8, 9, 10)
+		f.deleteSnapshot("first")
+		f.requireFragmentCount(10*time.Minute, 2)
+		f.requireEarlierContent("draft", version, "pinned")
+	})
 }
 
 // Each prune of a spread allocation has KeepsReplaced, so the collector judges the recorded extents.
 func TestDeletedSnapshotReleasesTheEarlierVersionOfAReadableRenamedFile(t *testing.T) {
-	for name, isReplaced := range map[string]bool{"unchanged": false, "replaced": true} {
-		t.Run(name, func(t *testing.T) {
-			f := newSpreadFixture(t, spreadUploadTimeout)
-			f.renamePinnedFile(func() {})
-			if isReplaced {
-				f.client.Put("final", "replacement")
-			}
-			f.requireFragmentCount(5*time.Minute, 2)
-			f.deleteSnapshot("first")
-			f.requireFragmentCount(time.Minute, 1)
-			require.Zero(t, f.getState().KeptFileCount)
-		})
-	}
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		for name, isReplaced := range map[string]bool{"unchanged": false, "replaced": true} {
+			t.Run(name, func(t *testing.T) {
+				f := spreadAllocation(t, newFixtureInFormat(t, format, time.Second), spreadUploadTimeout)
+				f.renamePinnedFile(func() {})
+				if isReplaced {
+					f.client.Put("final", "replacement")
+				}
+				f.requireFragmentCount(5*time.Minute, 2)
+				f.deleteSnapshot("first")
+				f.requireFragmentCount(time.Minute, 1)
+				require.Zero(t, f.getState().KeptFileCount)
+			})
+		}
+	})
 }
 
 // renameUneditedPinnedFile is renamePinnedFile for a snapshot that pins the renamed content itself.
@@ -182,85 +188,94 @@ func (f *fixture) renameUneditedPinnedFile() (version uint64) {
 }
 
 func TestDeletedSnapshotKeepsTheLastReadableVersionOfAReplacedRenamedFile(t *testing.T) {
-	for name, renameFile := range map[string]func(*fixture) uint64{
-		"unedited":                 (*fixture).renameUneditedPinnedFile,
-		"edited":                   func(f *fixture) uint64 { return f.renamePinnedFile(func() {}) },
-		"kept before it is pinned": func(f *fixture) uint64 { return f.renamePinnedFile(func() { f.KillNodes(8, 9, 10) }) },
-		"moved file was pinned": func(f *fixture) uint64 {
-			defer f.deleteSnapshot("second")
-			return f.renamePinnedFile(func() { f.createSnapshot(history.Snapshot{Name: "second"}) })
-		},
-	} {
-		for _, isRepaired := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, isRepaired=%t", name, isRepaired), func(t *testing.T) {
-				f := newFixture(t, time.Second)
-				version := renameFile(f)
-				f.client.Put("final", "replacement")
-				f.requireFragmentCount(5*time.Minute, 2)
-				f.loseFile("final")
-				f.deleteSnapshot("first")
-				f.requireFragmentCount(10*time.Minute, 2)
-				f.requireEarlierContent("draft", version, "pinned")
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		for name, renameFile := range map[string]func(*fixture) uint64{
+			"unedited":                 (*fixture).renameUneditedPinnedFile,
+			"edited":                   func(f *fixture) uint64 { return f.renamePinnedFile(func() {}) },
+			"kept before it is pinned": func(f *fixture) uint64 { return f.renamePinnedFile(func() { f.KillNodes(8, 9, 10) }) },
+			"moved file was pinned": func(f *fixture) uint64 {
+				defer f.deleteSnapshot("second")
+				return f.renamePinnedFile(func() { f.createSnapshot(history.Snapshot{Name: "second"}) })
+			},
+		} {
+			for _, isRepaired := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, isRepaired=%t", name, isRepaired), func(t *testing.T) {
+					f := newFixtureInFormat(t, format, time.Second)
+					version := renameFile(f)
+					f.client.Put("final", "replacement")
+					f.requireFragmentCount(5*time.Minute, 2)
+					f.loseFile("final")
+					f.deleteSnapshot("first")
+					f.requireFragmentCount(10*time.Minute, 2)
+					f.requireEarlierContent("draft", version, "pinned")
 
-				if isRepaired {
-					f.client.Put("final", "repaired")
-					f.requireFragmentCount(5*time.Minute, 1)
-				} else {
-					f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
-					f.requireFragmentCount(5*time.Minute, 0)
-				}
-				require.Zero(t, f.getState().KeptFileCount)
-				f.RequireConverged(time.Minute)
-			})
+					if isRepaired {
+						f.client.Put("final", "repaired")
+						f.requireFragmentCount(5*time.Minute, 1)
+					} else {
+						f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
+						f.requireFragmentCount(5*time.Minute, 0)
+					}
+					require.Zero(t, f.getState().KeptFileCount)
+					f.RequireConverged(time.Minute)
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestReplacementOfARenamedFileOnSevenMembersIsNotLost(t *testing.T) {
-	f := newFixture(t, time.Second)
-	f.Collection.Timeouts.LostFile = time.Minute
-	f.RestartNodes(f.Group.GetNodes()...)
-	f.Clock.Advance(time.Minute)
-	version := f.renamePinnedFile(func() {})
-	f.client.Put("final", "replacement")
-	f.requireFragmentCount(5*time.Minute, 2)
-	f.KillNodes(8, 9, 10)
-	f.deleteSnapshot("first")
-	f.requireFragmentCount(time.Hour, 2)
-	f.requireEarlierContent("draft", version, "pinned")
-	f.RestartNodes(8, 9, 10)
-	f.requireFragmentCount(5*time.Minute, 1)
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		f := newFixtureInFormat(t, format, time.Second)
+		f.Collection.Timeouts.LostFile = time.Minute
+		f.RestartNodes(f.Group.GetNodes()...)
+		f.Clock.Advance(time.Minute)
+		version := f.renamePinnedFile(func() {})
+		f.client.Put("final", "replacement")
+		f.requireFragmentCount(5*time.Minute, 2)
+		f.KillNodes(8, 9, 10)
+		f.deleteSnapshot("first")
+		f.requireFragmentCount(time.Hour, 2)
+		f.requireEarlierContent("draft", version, "pinned")
+		f.RestartNodes(8, 9, 10)
+		f.requireFragmentCount(5*time.Minute, 1)
+	})
 }
 
 func TestDeletedSnapshotReleasesARenamedAndDeletedFileWithoutThreeMembers(t *testing.T) {
-	f := newFixture(t, time.Second)
-	f.renameUneditedPinnedFile()
-	f.KillNodes(8, 9, 10)
-	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
-	f.deleteSnapshot("first")
-	f.requireFragmentCount(time.Minute, 0)
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		f := newFixtureInFormat(t, format, time.Second)
+		f.renameUneditedPinnedFile()
+		f.KillNodes(8, 9, 10)
+		f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "final"})
+		f.deleteSnapshot("first")
+		f.requireFragmentCount(time.Minute, 0)
+	})
 }
 
 // The file at the target has the pinned content, so it is no replacement.
 func TestDeletedSnapshotKeepsNoUnchangedRenamedFileWithoutThreeMembers(t *testing.T) {
-	f := newFixture(t, time.Second)
-	f.renameUneditedPinnedFile()
-	f.KillNodes(8, 9, 10)
-	f.deleteSnapshot("first")
-	f.Clock.Advance(5 * time.Minute)
-	require.Zero(t, f.getState().KeptFileCount)
-	require.Zero(t, f.getState().Snapshots.EndedCount)
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		f := newFixtureInFormat(t, format, time.Second)
+		f.renameUneditedPinnedFile()
+		f.KillNodes(8, 9, 10)
+		f.deleteSnapshot("first")
+		f.Clock.Advance(5 * time.Minute)
+		require.Zero(t, f.getState().KeptFileCount)
+		require.Zero(t, f.getState().Snapshots.EndedCount)
+	})
 }
 
-// The pinned version names the target of the first rename, which has no file.
-func TestKnownBugDeletedSnapshotProtectsNoReplacementOfAFileThatWasRenamedTwice(t *testing.T) {
-	f := newFixture(t, time.Second)
-	f.renamePinnedFile(func() {})
-	f.applyChange(history.Change{Kind: history.ChangeRename, Source: "final", Path: "last"})
-	f.client.Put("last", "replacement")
-	f.requireFragmentCount(5*time.Minute, 2)
-	f.loseFile("last")
-	f.deleteSnapshot("first")
-	// With a fix, the pinned version stays, and the count is 2.
-	f.requireFragmentCount(10*time.Minute, 1)
+func TestDeletedSnapshotKeepsTheLastReadableVersionOfAFileThatWasRenamedTwice(t *testing.T) {
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		f := newFixtureInFormat(t, format, time.Second)
+		f.renamePinnedFile(func() {})
+		f.applyChange(history.Change{Kind: history.ChangeRename, Source: "final", Path: "last"})
+		f.client.Put("last", "replacement")
+		f.requireFragmentCount(5*time.Minute, 2)
+		f.loseFile("last")
+		f.deleteSnapshot("first")
+		// In format 4, the pinned version names only the target of the first rename, which has no file.
+		f.requireFragmentCount(10*time.Minute, chooseByFormat(format, 1, 2))
+	})
 }

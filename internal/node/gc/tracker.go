@@ -103,7 +103,7 @@ func (c *Collector) trackPrunes(allocation cluster.AllocationID, t *tracker, sta
 	previous := &t.state
 	if state.Horizon == previous.Horizon && state.PendingChunks == previous.PendingChunks &&
 		state.PrunedVersion == previous.PrunedVersion && state.KeptFileCount == previous.KeptFileCount &&
-		state.Snapshots.FileCount == previous.Snapshots.FileCount {
+		state.Snapshots.FileCount == previous.Snapshots.FileCount && state.Renames.RenameCount >= previous.Renames.RenameCount {
 		return
 	}
 	t.lastPruneUptime = now

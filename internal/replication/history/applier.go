@@ -62,6 +62,9 @@ func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State,
 	a.effects = &Effects{Writes: kv.NewOverlay(reader), keys: a.keys, parentHorizon: parent.Horizon, parentDeleted: parent.Deleted}
 	a.state, a.operations = parent, batch.Operations
 	a.state.Format = max(parent.Format, batch.Format)
+	if parent.Format < 5 && a.hasFormat(5) {
+		a.state.Renames.LastUnloggedVersion = parent.LastDeleteVersion
+	}
 	a.state.Usage.IsCounted = parent.Usage.IsCounted || (parent.Head.Version == 0 && !a.isLegacy())
 	a.advanceTime(batch)
 	if batch.IsTimeVerified {

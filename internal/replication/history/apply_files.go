@@ -156,12 +156,17 @@ func (a *applier) applyRenamePrefix(change *Change) Status {
 
 // renameFiles deletes all sources before it writes any destination, because the two sets may overlap.
 func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix string) Status {
+	position := renamePosition{a.version, uint32(len(a.pathWrites))}
 	for _, file := range files {
 		if length := len(file.path) - len(sourcePrefix) + len(destinationPrefix); length == 0 || length > MaxPathLength {
 			return StatusInvalidPath
 		}
 		a.retainExtents(file.current.Extents)
-		a.recordMovedExtents(file.path, file.current)
+		if a.hasFormat(5) {
+			a.logRename(departure{file.path, destinationPrefix + file.path[len(sourcePrefix):], position}, file.current)
+		} else {
+			a.recordMovedExtents(file.path, file.current)
+		}
 		if status := a.checkWork(); status != StatusOK {
 			return status
 		}

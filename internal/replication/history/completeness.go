@@ -28,6 +28,7 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount+expiredCount),
 		checkCount("index keys of kept files", countKeys(reader, keys.makeKeptPrefix("")), int64(state.KeptFileCount)),
 		checkSnapshotCounts(reader, keys, &state.Snapshots),
+		checkRenameCounts(reader, keys, &state.Renames),
 		checkSpreadCounts(reader, keys, &state.Spread),
 		checkCount("uploads", countKeys(reader, keys.makeUploadPrefix("")), state.UploadCount),
 		checkCount("bytes of parts", references.partBytes, state.UploadBytes),

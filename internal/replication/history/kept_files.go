@@ -3,9 +3,7 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
@@ -13,25 +11,58 @@ import (
 // A kept file is an earlier version that the horizon has passed, but that is not released, because the file which replaced
 // it may have too few fragments. It stays under its key, so it is repaired, and can be read and restored by its path.
 
-// MaxReleasedPaths limits PruneOptions.ReleasedPaths.
+// MaxReleasedPaths limits PruneOptions.ReleasedPaths and PruneOptions.ReleasedRanges.
 const MaxReleasedPaths = 1024
 
-// ReleaseWorkLimit is the highest Change.WorkLimit with which KeptPath.Former covers all files that one release reaches.
+// ReleaseWorkLimit is the highest Change.WorkLimit with which KeptRun.Former covers all files that one release reaches.
 const ReleaseWorkLimit = 64 << 10
 
 // PruneOptions limits a ChangePrune to what its sender knows to be safe.
 type PruneOptions struct {
-	// KeepsReplaced keeps each expired file whose path has a current file.
+	// KeepsReplaced keeps each expired file that has a successor.
 	KeepsReplaced bool
 	// RecordLimit is the highest version whose batch record may be pruned.
 	RecordLimit uint64
 	// ReleasedPaths, unless empty, makes the prune do nothing but release the files that are kept at these paths up to its Version.
 	ReleasedPaths []string
+	// ReleasedRanges replaces ReleasedPaths from format 5.
+	ReleasedRanges []KeptRange
+}
+
+// KeptRange selects the kept files that the versions from FirstVersion to LastVersion superseded at Path.
+type KeptRange struct {
+	Path                      string
+	FirstVersion, LastVersion uint64
+}
+
+// Code implements codec.Value.
+func (r *KeptRange) Code(c *codec.Codec) {
+	c.String(&r.Path)
+	codec.Uint(c, &r.FirstVersion)
+	codec.Uint(c, &r.LastVersion)
+}
+
+func (r *KeptRange) getEncodedSize() int { return getEncodedKeySize(&r.Path) + 2*binary.MaxVarintLen64 }
+
+// listReleasedRanges returns what a release selects up to lastVersion.
+func (o *PruneOptions) listReleasedRanges(lastVersion uint64) (ranges []KeptRange) {
+	for _, path := range o.ReleasedPaths {
+		ranges = append(ranges, KeptRange{Path: path, LastVersion: lastVersion})
+	}
+	for _, released := range o.ReleasedRanges {
+		ranges = append(ranges, KeptRange{released.Path, released.FirstVersion, min(released.LastVersion, lastVersion)})
+	}
+	return ranges
 }
 
 // Code implements codec.Value.
 func (o *PruneOptions) Code(c *codec.Codec) {
 	fields := c.BeginTagged()
+	if c.HasVersion(5) {
+		fields.CodeField(90, len(o.ReleasedRanges) > 0, func() {
+			codeBoundedSlice(c, &o.ReleasedRanges, MaxReleasedPaths, (*KeptRange).Code, (*KeptRange).getEncodedSize)
+		})
+	}
 	fields.End()
 	codec.Uint(c, &o.RecordLimit)
 	c.Bool(&o.KeepsReplaced)
@@ -39,11 +70,12 @@ func (o *PruneOptions) Code(c *codec.Codec) {
 }
 
 func (o *PruneOptions) getEncodedSize() int {
-	const fixedSize = 24
+	const fixedSize, rangeFieldSize = 24, 8
 	if o == nil {
 		return 0
 	}
-	return fixedSize + sumSizes(o.ReleasedPaths, getEncodedKeySize)
+	return fixedSize + sumSizes(o.ReleasedPaths, getEncodedKeySize) +
+		min(len(o.ReleasedRanges), 1)*rangeFieldSize + sumSizes(o.ReleasedRanges, (*KeptRange).getEncodedSize)
 }
 
 func (k keyBuilder) makeKeptPrefix(pathPrefix string) []byte {
@@ -69,16 +101,16 @@ func (a *applier) keepFile(path string, version uint64) {
 	a.state.KeptFileCount++
 }
 
-// releaseKeptFiles releases the files that versions up to lastVersion superseded at paths, until the work reaches workLimit.
-func (a *applier) releaseKeptFiles(paths []string, lastVersion uint64, workLimit int) {
-	for len(paths) > 0 && a.work < workLimit {
-		key := findKeptKey(a.effects.Writes, a.keys, paths[0], 0)
+// releaseKeptFiles releases the files in ranges, until the work reaches workLimit.
+func (a *applier) releaseKeptFiles(ranges []KeptRange, workLimit int) {
+	for len(ranges) > 0 && a.work < workLimit {
+		key := findKeptKeyIn(a.effects.Writes, a.keys, ranges[0])
 		a.work += scannedPathWork
-		if key == nil || parseSupersedingVersion(key) > lastVersion {
-			paths = paths[1:]
+		if key == nil {
+			ranges = ranges[1:]
 			continue
 		}
-		a.releaseOldFile(paths[0], parseSupersedingVersion(key))
+		a.releaseOldFile(ranges[0].Path, parseSupersedingVersion(key))
 		a.setValue(key, nil)
 		a.state.KeptFileCount--
 	}
@@ -86,7 +118,16 @@ func (a *applier) releaseKeptFiles(paths []string, lastVersion uint64, workLimit
 
 // findKeptKey returns the index key of the first kept file of path that was superseded above version, or nil.
 func findKeptKey(reader kv.Reader, keys keyBuilder, path string, version uint64) []byte {
-	for key := range kv.ScanRange(reader, keys.makeKeptKey(path, version+1), keys.makeKeptKey(path, latestVersion)) {
+	return findKeptKeyIn(reader, keys, KeptRange{path, version + 1, latestVersion})
+}
+
+// findKeptKeyIn returns the index key of the first kept file in versions, or nil.
+func findKeptKeyIn(reader kv.Reader, keys keyBuilder, versions KeptRange) []byte {
+	if versions.FirstVersion > versions.LastVersion {
+		return nil
+	}
+	lower, last := keys.makeKeptKey(versions.Path, versions.FirstVersion), keys.makeKeptKey(versions.Path, versions.LastVersion)
+	for key := range kv.ScanRange(reader, lower, getNextKey(last)) {
 		return bytes.Clone(key)
 	}
 	return nil
@@ -105,54 +146,4 @@ func (s *State) checkPathVersion(reader kv.Reader, keys keyBuilder, path string,
 		}
 	}
 	return status
-}
-
-// KeptPath is a path with kept files.
-type KeptPath struct {
-	Path string
-	// LastVersion is the highest version at which one of them can be read.
-	LastVersion uint64
-	// Current is the path's successor: its current file or, with IsMoved, its last one, which was renamed. It is nil after a deletion.
-	Current *File
-	IsMoved bool
-	// Replacement, unless nil, has replaced the renamed file at the target. Only an allocation with snapshots records targets.
-	Replacement *File
-	// Former, unless nil, has the extents of the files that were renamed from the path before it got Current, or before its deletion.
-	Former *File
-}
-
-// ScanKeptPaths iterates in order over the paths from start that have kept files.
-func ScanKeptPaths(reader kv.Reader, allocation cluster.AllocationID, start string) iter.Seq[KeptPath] {
-	keys := keyBuilder{allocation}
-	return func(yield func(KeptPath) bool) {
-		var kept KeptPath
-		finder := newSuccessorFinder(reader, allocation)
-		for key := range kv.ScanRange(reader, keys.makeKeptPrefix(start), kv.GetPrefixEnd(keys.makeKeptPrefix(""))) {
-			if path := parseEscapedPath(key, versionKeyLength); path != kept.Path {
-				if kept.Path != "" && !yield(kept) {
-					return
-				}
-				kept = finder.findSuccessor(path)
-			}
-			kept.LastVersion = parseSupersedingVersion(key) - 1
-		}
-		if kept.Path != "" {
-			yield(kept)
-		}
-	}
-}
-
-// ScanSuccessorBlobs iterates over the blobs of the current files whose paths have kept files.
-func ScanSuccessorBlobs(reader kv.Reader, allocation cluster.AllocationID) iter.Seq[Blob] {
-	return func(yield func(Blob) bool) {
-		for kept := range ScanKeptPaths(reader, allocation, "") {
-			for _, file := range []*File{kept.Current, kept.Replacement, kept.Former} {
-				for index := 0; file != nil && index < len(file.Extents); index++ {
-					if extent := &file.Extents[index]; !extent.IsHole() && !yield(extent.Blob) {
-						return
-					}
-				}
-			}
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,30 @@ func TestKeptFileIsReadableUntilItsRelease(t *testing.T) {
 	effects = r.commitChanges(Change{Kind: ChangePrune, Version: 5, Prune: &PruneOptions{ReleasedPaths: []string{"file"}}})
 	require.Empty(t, effects.Released)
 	require.Zero(t, r.state.KeptFileCount)
+}
+
+// A release may be committed after the pin has ended.
+func TestRunEndsBeforeAPinnedFileWithAnotherSuccessor(t *testing.T) {
+	r := newTestReplica(t)
+	for _, target := range []string{"report", "other", "report"} {
+		r.commitChanges(makePut("temporary", "earlier"))
+		if target == "other" {
+			r.commitChanges(Change{Kind: ChangeCreateSnapshot, Version: r.state.Head.Version, Snapshot: &Snapshot{Name: "name"}})
+		}
+		r.commitChanges(makePut("temporary", "later"), Change{Kind: ChangeRename, Source: "temporary", Path: target})
+	}
+	r.commitChanges(Change{Kind: ChangePrune, Version: r.state.Head.Version, Prune: &PruneOptions{KeepsReplaced: true}})
+	require.Equal(t, 3, len(slices.Collect(ScanKeptRuns(r.store, testAllocation, &r.state, KeptRange{Path: "temporary"}))))
+
+	options := &PruneOptions{ReleasedRanges: []KeptRange{{"temporary", 5, 5}}}
+	r.commitChanges(Change{Kind: ChangePrune, Version: r.state.Horizon, Prune: options})
+	require.EqualValues(t, 1, r.state.Snapshots.FileCount)
+	var ranges []KeptRange
+	for run := range ScanKeptRuns(r.store, testAllocation, &r.state, KeptRange{Path: "temporary"}) {
+		require.Equal(t, "report", run.RenamedPath)
+		ranges = append(ranges, run.KeptRange)
+	}
+	require.Equal(t, []KeptRange{{"temporary", 2, 2}, {"temporary", 7, 7}}, ranges)
 }
 
 func TestPruneKeepsTheRecordsAboveItsLimit(t *testing.T) {

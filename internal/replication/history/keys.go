@@ -24,6 +24,9 @@ import (
 //	SpaceOld      tagPinnedFile, snapshot ID, version, path one byte: that superseded file is pinned
 //	SpaceOld      tagDeletedPin, version, snapshot ID       the pinned version of a snapshot that this version deleted
 //	SpaceOld      tagEndedPin, version, snapshot ID         the index key from which to expire its files
+//	SpaceOld      tagDeparture, escaped path, position      the target of a rename from that path
+//	SpaceOld      tagArrival, escaped path, position        one byte: a departure has that target
+//	SpaceOld      tagTrimQueue, path                        one byte: departures from that path may be unneeded
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
@@ -49,6 +52,10 @@ const (
 	tagPinnedFile = 'F'
 	tagDeletedPin = 'D'
 	tagEndedPin   = 'E'
+
+	tagArrival   = 'a'
+	tagDeparture = 'm'
+	tagTrimQueue = 'q'
 )
 
 // A path that other fields follow is escaped and terminated, which preserves

@@ -57,8 +57,8 @@ func (a *applier) applyPrune(change *Change) Status {
 	defer a.expireSummaries()
 	options := cmp.Or(change.Prune, &PruneOptions{RecordLimit: math.MaxUint64})
 	workLimit := a.work + min(int(cmp.Or(change.WorkLimit, maxPruneWork)), maxPruneWork)
-	if len(options.ReleasedPaths) > 0 {
-		a.releaseKeptFiles(options.ReleasedPaths, change.Version, workLimit)
+	if ranges := options.listReleasedRanges(change.Version); len(ranges) > 0 {
+		a.releaseKeptFiles(ranges, workLimit)
 		return StatusOK
 	}
 	for a.work < workLimit {
@@ -83,6 +83,8 @@ func (a *applier) applyPrune(change *Change) Status {
 			a.pruneChunk(record.firstChunk, options)
 		case state.Snapshots.EndedCount > 0:
 			a.pruneEndedPin(options)
+		case state.Renames.QueuedCount > 0:
+			a.trimQueuedPath()
 		default:
 			return StatusOK
 		}
@@ -104,9 +106,15 @@ func (a *applier) pruneChunk(encoded []byte, options *PruneOptions) {
 
 // expireOldFile releases or keeps the file that version superseded at path.
 func (a *applier) expireOldFile(path string, version uint64, options *PruneOptions) {
-	if options.KeepsReplaced && a.getValue(a.keys.makeFileKey(path)) != nil {
+	switch {
+	case !options.KeepsReplaced:
+		a.releaseOldFile(path, version)
+	case a.getValue(a.keys.makeFileKey(path)) != nil:
 		a.keepFile(path, version)
-	} else if !options.KeepsReplaced || !a.hasFormat(4) || !a.keepAtAbsentPath(path, version) {
+	case a.hasFormat4Rule(version) && a.keepAtAbsentPath(path, version):
+	case a.hasRenamedSuccessor(path, version):
+		a.keepFile(path, version)
+	default:
 		a.releaseOldFile(path, version)
 	}
 }
@@ -139,6 +147,7 @@ func (a *applier) releaseOldFile(path string, version uint64) {
 	a.state.ExtentListBytes -= min(a.measureExtentList(file), a.state.ExtentListBytes)
 	a.setValue(a.keys.makeOldFileKey(path, version), nil)
 	a.keepTombstone(path, version)
+	a.trimAfterRelease(path, version)
 }
 
 // applyDeleteAllocation deletes no key, so it takes constant time. From then on, Apply and

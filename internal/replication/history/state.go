@@ -108,6 +108,7 @@ type State struct {
 	Usage                    Usage
 	Spread                   SpreadState
 	Snapshots                SnapshotState
+	Renames                  RenameLogState
 	// IsRecounted is set by the second correction of Usage.
 	IsRecounted bool
 	// ExtentListBytes is the space of the long extent lists of earlier versions, as bytes of content. An answer adds it to Usage.
@@ -136,6 +137,9 @@ func (s *State) Code(c *codec.Codec) {
 		fields.CodeFlag(22, &s.IsRecounted)
 		fields.CodeUint(23, &s.ExtentListBytes)
 		fields.CodeUint(30, &s.RevokedTime)
+	}
+	if c.HasVersion(5) {
+		fields.CodeField(90, s.Renames != RenameLogState{}, func() { s.Renames.Code(c) })
 	}
 	fields.End()
 	codec.Int(c, &s.Time)
@@ -183,7 +187,8 @@ func getPrunableVersion(version uint64) uint64 { return version - min(version, R
 
 // IsPrunedTo reports whether everything that only versions below horizon needed is released.
 func (s *State) IsPrunedTo(horizon uint64) bool {
-	return s.Snapshots.EndedCount == 0 && (s.Horizon > horizon || (s.Horizon == horizon && s.PendingChunks == 0 && !s.hasExpiredPin()))
+	return s.Snapshots.EndedCount == 0 && s.Renames.QueuedCount == 0 &&
+		(s.Horizon > horizon || (s.Horizon == horizon && s.PendingChunks == 0 && !s.hasExpiredPin()))
 }
 
 // HasPrunableData reports whether pruning to the head would be worth a batch.

@@ -81,7 +81,7 @@ func (h *Change) validate() error {
 		return errors.New("unknown kind")
 	}
 	if h.Prune != nil {
-		if err := checkLimit("released path count", len(h.Prune.ReleasedPaths), MaxReleasedPaths); err != nil {
+		if err := checkLimit("released path count", len(h.Prune.ReleasedPaths)+len(h.Prune.ReleasedRanges), MaxReleasedPaths); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 var absentMemberScheduleCount = flag.Uint64("absent-member-schedules", 60, "number of schedules of TestPrunesBesideAbsentMembers")
@@ -29,6 +31,9 @@ func (s *simulation) runAbsentMemberSchedule() (hasKept bool) {
 		absent := g.drawSlots(1, 2, 3, 3, 3)
 		g.setIsolation(absent, true)
 		for range 1 + s.random.IntN(4) {
+			if s.drawChance(3) {
+				c.submitWrite(c.newOperation(history.Change{Kind: history.ChangeRename, Source: s.drawPath(), Path: s.drawPath()}), nil)
+			}
 			g.startWrite()
 			s.clock.Advance(s.drawDuration(10*time.Millisecond, 400*time.Millisecond, 7*time.Second))
 		}

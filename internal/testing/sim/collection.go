@@ -14,7 +14,7 @@ import (
 // expectedSuccessorQuorum restates gc.SuccessorQuorum, so that a change of that constant is detected.
 const expectedSuccessorQuorum = 8
 
-// checkCollection requires that the collector releases a file only after a later state of its path is a deletion or has had 8 fragments.
+// checkCollection requires that the collector releases a file only after a later state of it is a deletion or has had 8 fragments.
 func (m *allocationModel) checkCollection(decided *history.Operation, result *history.Result) {
 	s, kind := m.sim, decided.Changes[0].Kind
 	if result.Status != history.StatusOK || result.Duplicate {
@@ -44,14 +44,42 @@ func (m *allocationModel) checkCollection(decided *history.Operation, result *hi
 	}
 }
 
-// hasHadSuccessor reports whether path was absent or has had enough fragments at minVersion or later.
+// hasHadSuccessor reports whether the file that minVersion superseded at path has since been absent, has had enough fragments,
+// or has kept its content. From format 5, it follows renames.
 func (m *allocationModel) hasHadSuccessor(path string, minVersion uint64) bool {
+	released := m.getFile(path, minVersion-1)
 	for version := minVersion; version < uint64(len(m.versions)); version++ {
-		if file := m.getFile(path, version); file == nil || !m.hasStripe(file, (*stripeModel).lacksSuccessorQuorum) {
+		path = m.followRenames(path, version)
+		file := m.getFile(path, version)
+		if file == nil || !m.hasStripe(file, (*stripeModel).lacksSuccessorQuorum) {
+			return true
+		}
+		if version == uint64(len(m.versions)-1) && slices.Equal(file.Extents, released.Extents) {
 			return true
 		}
 	}
 	return false
+}
+
+// followRenames returns the path to which the batch at version has moved the file at path, if its format logs renames.
+func (m *allocationModel) followRenames(path string, version uint64) string {
+	applied := &m.versions[version]
+	if applied.state.Format < 5 {
+		return path
+	}
+	record, _ := history.LoadRecord(applied.view, m.id, version)
+	for index, operation := range applied.batch.Operations {
+		if result := &record.Outcome.Results[index]; result.Status != history.StatusOK || result.Duplicate {
+			continue
+		}
+		for _, change := range operation.Changes {
+			suffix, hasPrefix := strings.CutPrefix(path, change.Source)
+			if hasPrefix && (change.Kind == history.ChangeRenamePrefix || (change.Kind == history.ChangeRename && suffix == "")) {
+				path = change.Path + suffix
+			}
+		}
+	}
+	return path
 }
 
 func (t *stripeModel) lacksSuccessorQuorum() bool {
@@ -82,9 +110,9 @@ func (m *allocationModel) findNeedlessKeptFile() error {
 	isLost := func(file *history.File) bool {
 		return file != nil && m.hasStripe(file, func(stripe *stripeModel) bool { return stripe.isLost })
 	}
-	for kept := range history.ScanKeptPaths(m.store, m.id, "") {
-		if !isLost(kept.Current) && !isLost(kept.Replacement) && !isLost(kept.Former) {
-			return fmt.Errorf("version %d of %q is still kept", kept.LastVersion, kept.Path)
+	for run := range history.ScanKeptRuns(m.store, m.id, &m.getLatest().state, history.KeptRange{}) {
+		if successors := run.ListSuccessors(); !slices.ContainsFunc(successors[:], isLost) {
+			return fmt.Errorf("version %d of %q is still kept", run.GetReadableVersion(), run.Path)
 		}
 	}
 	return nil

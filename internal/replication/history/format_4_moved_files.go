@@ -9,8 +9,13 @@ import (
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
-// A rename is no deletion, so from format 4 a prune keeps the earlier versions of its source too. With them it keeps the *moved file*:
-// the source's last file, which has the extents of the file at the target. The collector judges them by that content.
+// Format 4 has no rename log, so its prune infers renames, and keeps the earlier versions of a source. With them it keeps the *moved
+// file*: the source's last file, which has the extents of the file at the target. The collector judges them by that content.
+
+// hasFormat4Rule reports whether this file's rules apply to the files that version superseded.
+func (a *applier) hasFormat4Rule(version uint64) bool {
+	return a.hasFormat(4) && version <= a.state.getLastUnloggedVersion()
+}
 
 // movedValue replaces presenceValue in the index key of a moved file.
 var movedValue = []byte{1}
@@ -170,7 +175,7 @@ func (a *applier) storeRename(path string, version uint64, extents []Extent, mov
 // preserveRename precedes the release of the file that version superseded at path. Pinned earlier files expire after the
 // rename's record is pruned. So if this is the path's last file, and stands for a renamed one, the last that remains records the rename.
 func (a *applier) preserveRename(path string, version uint64, isPinned bool) {
-	if !a.hasFormat(4) || !a.hasPins() {
+	if !a.hasFormat4Rule(version) || !a.hasPins() {
 		return
 	}
 	moved := a.getSuccessorFinder().findMovedFile(path, version)
