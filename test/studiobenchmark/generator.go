@@ -50,7 +50,9 @@ func runGenerators[Result any](ctx context.Context, m *machine, arguments ...str
 
 // runGenerator ignores the exit code, because a report with wrong answers is a result too.
 func (m *machine) runGenerator(ctx context.Context, name string, command *exec.Cmd, result any) error {
-	if err := os.MkdirAll(m.getPath(""), 0o700); err != nil {
+	// The process of a killed command may still be running. It saves its keys when it is stopped.
+	previous, err := m.findProcess(name)
+	if err = errors.Join(err, devcluster.StopProcesses([]devcluster.Process{previous}), os.MkdirAll(m.getPath(""), 0o700)); err != nil {
 		return err
 	}
 	output, err := os.Create(m.getPath(name + ".result.json"))

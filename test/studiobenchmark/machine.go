@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,7 +19,6 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/base/wait"
-	"github.com/picoleta/ostraka/internal/tools/bench"
 	"github.com/picoleta/ostraka/internal/tools/devcluster"
 )
 
@@ -37,6 +35,7 @@ const (
 	kindNode       = "node"
 	kindGateway    = "gateway"
 	kindClients    = "clients"
+	kindEcho       = "echo"
 )
 
 // machine controls the processes of one machine. They outlive it, and a file for each has its PID.
@@ -129,15 +128,19 @@ func (m *machine) spawnProcess(name, kind string, command *exec.Cmd) (devcluster
 	return process, writeJSON(m.getPath(name+processFileSuffix), process)
 }
 
+// makeEnvironment lets the caller's own variables win. Many nodes share a machine's cores.
+func makeEnvironment(kind string) []string {
+	defaults := map[string][]string{kindNode: {"GOMAXPROCS=2"}, kindEcho: {"GOMAXPROCS=2"}, kindGateway: {"OSTRAKA_SHUTDOWN_DELAY=0s"}}
+	return slices.Concat(defaults[kind], os.Environ())
+}
+
 // startServer does nothing if the server is running.
 func (m *machine) startServer(s *server) error {
 	if process, err := m.findProcess(s.name); err != nil || process.IsRunning() {
 		return err
 	}
 	command := exec.Command(m.serverBinary, s.arguments...)
-	// Later entries win, so the caller's own values apply. Many nodes share a machine's cores.
-	defaults := map[string][]string{kindNode: {"GOMAXPROCS=2"}, kindGateway: {"OSTRAKA_SHUTDOWN_DELAY=0s"}}
-	command.Env = slices.Concat(defaults[s.kind], os.Environ())
+	command.Env = makeEnvironment(s.kind)
 	_, err := m.spawnProcess(s.name, s.kind, command)
 	return err
 }
@@ -210,12 +213,11 @@ func (m *machine) runSchedule(ctx context.Context) error {
 		return err
 	}
 	if m.role == roleStorage {
-		listener, err := net.Listen("tcp", m.getEndpoint(m.role, m.index).getListenAddress(0))
+		echoServer, err := m.startEchoServer()
+		defer func() { _ = devcluster.StopProcesses([]devcluster.Process{echoServer}) }() // the action stop repeats it
 		if err != nil {
 			return err
 		}
-		defer listener.Close()
-		go bench.ServeEchoes(listener)
 	}
 	report := &machineReport{Name: m.getName(), Role: m.role, Host: m.hosts[m.role][m.index], StartTime: m.startTime}
 	var group errgroup.Group
@@ -234,9 +236,20 @@ func (m *machine) runSchedule(ctx context.Context) error {
 	if err != nil {
 		report.Failure = err.Error()
 	}
-	// The last echoes are still on their way.
+	// The last echoes need their server.
 	wait.Sleep(ctx, time.Second)
 	return errors.Join(err, report.writeFile(m.outputDirectory), m.copyLogTails())
+}
+
+// startEchoServer starts a process of its own, as a node has. Servers in one process stall together, which no quorum hides.
+func (m *machine) startEchoServer() (devcluster.Process, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return devcluster.Process{}, err
+	}
+	command := exec.Command(executable, kindEcho, m.getEndpoint(m.role, m.index).getListenAddress(0))
+	command.Env = makeEnvironment(kindEcho)
+	return m.spawnProcess(kindEcho, kindEcho, command)
 }
 
 func (m *machine) copyLogTails() error {

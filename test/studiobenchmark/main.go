@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -21,6 +22,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/tools/bench"
 )
 
 const usage = `usage: studiobenchmark local [FLAGS]                               everything, on this machine
@@ -29,6 +32,7 @@ const usage = `usage: studiobenchmark local [FLAGS]                             
        studiobenchmark controller|storage|generator run [FLAGS]    apply this machine's part of the schedule
        studiobenchmark controller|storage|generator stop [FLAGS]
        studiobenchmark table DIRECTORY...                          print the tables from the machines' output directories
+       studiobenchmark echo HOST:PORT                              serve the echoes of 'ostraka bench --echo-servers'
 `
 
 func main() {
@@ -53,6 +57,8 @@ func runCommand(ctx context.Context, arguments []string) error {
 	switch {
 	case command == "table" && flags.NArg() > 1:
 		return writeTables(os.Stdout, flags.Args()[1:])
+	case command == kindEcho && flags.NArg() == 2:
+		return serveEchoes(ctx, flags.Arg(1))
 	case command == "local" && flags.NArg() == 1:
 		return runLocally(ctx, s, flags)
 	case command == "init" && flags.NArg() == 1:
@@ -72,6 +78,15 @@ func runCommand(ctx context.Context, arguments []string) error {
 
 var actions = map[string]func(*machine, context.Context) error{
 	"start": (*machine).startServers, "run": (*machine).runSchedule, "stop": (*machine).stopProcesses,
+}
+
+func serveEchoes(ctx context.Context, address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		context.AfterFunc(ctx, func() { listener.Close() })
+		bench.ServeEchoes(listener)
+	}
+	return err
 }
 
 func createCredentials(ctx context.Context, s *settings) error {

@@ -113,7 +113,7 @@ func (r *results) writeCompletions(output io.Writer) {
 	recoveries := map[string][]sample{}
 	for _, m := range slices.Concat(r.machines[roleStorage], r.machines[roleController]) {
 		for _, recovered := range m.Recoveries {
-			note := fmt.Sprintf("%s, after a fault of %g s", recovered.Process, (recovered.End - recovered.Start).Seconds())
+			note := fmt.Sprintf("%s, after a fault of %g s", recovered.Process, (recovered.End - recovered.Start).Round(time.Second).Seconds())
 			if index := r.findPhaseIndex(recovered.End); index >= 0 {
 				note += ", on " + describeMachine(m, index)
 			}
@@ -203,17 +203,19 @@ func (r *results) writeShares(output io.Writer) {
 			}
 			sending := c[timeSystem] + c[timeInterrupts]
 			other := max(c[timeTotal]-c[timeUser]-sending-c[timeDisk]-c[timeStolen]-c[timeIdle], 0)
-			rows = append(rows, fmt.Sprintf("%s | %s | %s | %s | %s | %s | %s | %s | %s | %s | %d", phase.Name, machineRole,
+			rows = append(rows, fmt.Sprintf("%s | %s | %s | %s | %s | %s | %s | %s | %.0f%% | %s | %s | %d", phase.Name, machineRole,
 				c.formatShare(c[timeUser]), c.formatShare(sending), c.formatShare(other), c.formatShare(c[timeDisk]), c.formatShare(c[timeStolen]),
-				c.formatShare(c[timeIdle]), bench.FormatLargest(cores, seconds, 0),
+				c.formatShare(c[timeIdle]), 100*c[ioStallSeconds]/seconds/float64(machineCount), bench.FormatLargest(cores, seconds, 0),
 				bench.FormatNumber(c[sentBytes]/seconds/1e6/float64(machineCount)), socketCount/machineCount))
 		}
 	}
 	bench.WriteTable(output, "Where the machines' time went", "Shares of all cores of a role. Computing is the user time of the role's "+
 		"servers and clients. Sending is their system time, which includes calls on files, and the machine's interrupts. "+
-		"Other programs include mounts, tunnels and, if they share the machine, the other roles. The last two columns are for one machine.",
-		"Phase | Role | Computing | Sending | Other programs | Disk | Withheld by the host | Waiting for messages | Cores | MB/s sent | Sockets",
-		rows)
+		"Other programs include mounts, tunnels and, if they share the machine, the other roles. "+
+		"Disk counts only idle cores, so the share of the time in which any task waited for a disk follows. "+
+		"The last two columns are for one machine.",
+		"Phase | Role | Computing | Sending | Other programs | Disk | Withheld by the host | Waiting for messages | A task waited for a disk | "+
+			"Cores | MB/s sent | Sockets", rows)
 }
 
 var (

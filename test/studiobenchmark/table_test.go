@@ -37,7 +37,7 @@ func TestTablesFromTheMachinesReports(t *testing.T) {
 	storage := &machineReport{Name: "storage-0", Role: roleStorage, Phases: []phaseUsage{{SocketCount: 7, Counters: counters{
 		timeTotal: 40, timeUser: 10, timeSystem: 4, timeInterrupts: 2, timeDisk: 2, timeStolen: 4, timeIdle: 16, processTimePrefix + kindNode: 14,
 		sentBytes: 2e7, requestsPrefix + "read" + requestsSuffix: 8000, requestsPrefix + "accept" + requestsSuffix: 10_000,
-		durableSeconds: 5, durableCount: 10_000,
+		durableSeconds: 5, durableCount: 10_000, ioStallSeconds: 3,
 	}}}}
 	storage.Recoveries = []recovery{{fault: fault{faultWiped, "node-3", 0, time.Second}, Event: eventRepaired, Duration: 9 * time.Second}}
 	_, err := printTables(storage)
@@ -52,7 +52,7 @@ func TestTablesFromTheMachinesReports(t *testing.T) {
 	for _, expected := range []string{
 		"| load | generator machines | 10 | 14.0 | 18.0 | 19.0 | generator-9 (host9): idle 10%, withheld 45% |",
 		"| After wiped: has no backlog | faults: 1 | | 9.00 | 9.00 | 9.00 | **Unfinished at the end:** node-3",
-		"| load | storage | 25% | 15% | 5% | 5% | 10% | 40% | node 1.40 | 2.00 | 7 |",
+		"| load | storage | 25% | 15% | 5% | 5% | 10% | 40% | 30% | node 1.40 | 2.00 | 7 |",
 		"| load | 8.00 | 10.0 | 7.00 | 0.50 | accept 5.00, read 4.00 |",
 	} {
 		require.Contains(t, text, expected)

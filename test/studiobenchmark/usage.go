@@ -30,7 +30,9 @@ const (
 	timeTotal, timeIdle, timeDisk, timeStolen, timeInterrupts = "total", "idle", "iowait", "steal", "interrupts"
 	// timeUser and timeSystem are those of the benchmark's processes, and processTimePrefix has their sum by kind.
 	timeUser, timeSystem, processTimePrefix = "user", "system", "process "
-	sentBytes                               = "sent_bytes"
+	// ioStallSeconds is the time in which any task waited for a disk. Unlike timeDisk, it also counts while the cores are busy.
+	ioStallSeconds = "io_stall"
+	sentBytes      = "sent_bytes"
 
 	requestsPrefix, requestsSuffix = `ostraka_node_requests_total{kind="`, `"}`
 	durableSeconds, durableCount   = "ostraka_node_write_duration_seconds_sum", "ostraka_node_write_duration_seconds_count"
@@ -102,6 +104,10 @@ func (m *machine) readCounters(ctx context.Context, system procfs.FS) (map[strin
 		timeIdle:  cpu.Idle, timeDisk: cpu.Iowait, timeStolen: cpu.Steal, timeInterrupts: cpu.IRQ + cpu.SoftIRQ,
 		sentBytes: float64(devices.Total().TxBytes),
 	}}
+	// A kernel may lack pressure stall information.
+	if pressure, err := system.PSIStatsForResource("io"); err == nil && pressure.Some != nil {
+		sources["machine"][ioStallSeconds] = float64(pressure.Some.Total) / 1e6
+	}
 	metrics := make([]counters, len(processes))
 	var group sync.WaitGroup
 	for index, process := range processes {

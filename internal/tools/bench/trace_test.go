@@ -57,14 +57,14 @@ func TestOverlappingOperationsHaveNoSteps(t *testing.T) {
 	f := newTracerFixture()
 	first, _ := f.beginOperation()
 	second, _ := f.beginOperation()
-	f.endOperation(first)
-	f.sendCall(1, 1, wire.KindWrite, 0)(2)
 	f.endOperation(second)
+	f.sendCall(1, 1, wire.KindWrite, 0)(2)
+	f.endOperation(first)
 	third, _ := f.beginOperation()
 	f.endOperation(third)
 
 	require.Nil(t, first.steps)
 	require.Nil(t, second.steps)
 	require.NotNil(t, third.steps)
-	require.Equal(t, []bool{false, true, false}, []bool{first.isForwarded, second.isForwarded, third.isForwarded})
+	require.Equal(t, []bool{true, false, false}, []bool{first.isForwarded, second.isForwarded, third.isForwarded})
 }
