@@ -72,7 +72,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [repair-return](repair-return.md) | The foreground while nodes return | Current |
 | [repair-packages](repair-packages.md) | Repair is divided into packages that own their state | Current |
 | [release-lineage](release-lineage.md) | A replica is erased only if the members' lineage has its last batch | Current |
-| [scrub-by-blob](scrub-by-blob.md) | The scrub reads by blob, and three peers confirm each page | Current |
+| [scrub-by-blob](scrub-by-blob.md) | The scrub reads by blob, and three peers confirm each page | Superseded in part by [scrub-by-segment.md](scrub-by-segment.md), for the order of its reads |
+| [scrub-by-segment](scrub-by-segment.md) | The scrub scans the segments sequentially, and then checks references in pages | Current |
 | [stragglers-in-a-quorum](stragglers-in-a-quorum.md) | Why writes stall when stragglers become part of the quorum | Current |
 | [compaction](compaction.md) | Compaction goes by cost and benefit, and writes slow before they are refused | Current |
 | [two-devices](two-devices.md) | A node keeps large fragments on a second device | Current |

@@ -58,3 +58,20 @@ func (v preloadedView) ReadFragment(key []byte) ([]byte, error) {
 	delete(v.results, string(key))
 	return result.Fragment, result.Err
 }
+
+// SegmentScanner is a Store that can verify its fragments in the order of its disks.
+type SegmentScanner interface {
+	// OpenSegmentScan continues from a result of SegmentScan.EncodeProgress, or begins a scan if progress is not one.
+	OpenSegmentScan(progress []byte) SegmentScan
+}
+
+// SegmentScan is one pass over what a store had when the pass began. It needs no Close, and is not safe for concurrent use.
+type SegmentScan interface {
+	// VerifyNextRun waits for the disk, with PriorityScrub, and returns the bytes that it has read.
+	VerifyNextRun() int64
+	IsFinished() bool
+	// IsVerified takes the value of a fragment's key. It reports whether the finished scan has found that fragment
+	// intact, or it was written since the scan began. The caller must read any other fragment to know its state.
+	IsVerified(value []byte) bool
+	EncodeProgress() []byte
+}

@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -11,8 +12,11 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// The scrub lists the blobs of an allocation at one instant, and reads them in order of ID.
-// So renames and copies neither hide a blob nor prolong the pass.
+// The scrub lists the blobs of a page of references at one instant, and checks them in order of ID.
+// So renames and copies within a page neither hide a blob nor prolong the pass.
+
+// defaultPageLength takes about 4 MiB.
+const defaultPageLength = 1 << 15
 
 // stripeRange has the stripes of blob in [first, end).
 type stripeRange struct {
@@ -20,10 +24,24 @@ type stripeRange struct {
 	first, end uint32
 }
 
-// listRanges lists what the references cover, from the cursor's blob on. Its cost is charged as the ranges are read.
+// scanPage iterates over the references of the page, and sets its end.
+func (s *scrubStep) scanPage(yield func(history.Reference) bool) {
+	length := 0
+	for reference := range history.ScanReferences(s.view, s.cursor.allocation, s.page.start) {
+		if length >= s.scrubber.MaxPageLength {
+			s.page.end = bytes.Clone(reference.Key)
+			return
+		}
+		if length += max(len(reference.Extents), 1); !yield(reference) {
+			return
+		}
+	}
+}
+
+// listRanges lists what the page's references cover, from the cursor's blob on. Its cost is charged as the ranges are read.
 func (s *scrubStep) listRanges() {
 	firstBlob, isListed := cluster.ParseUniqueKey(s.cursor.key), map[stripeRange]bool{}
-	for reference := range history.ScanReferences(s.view, s.cursor.allocation, nil) {
+	for reference := range s.scanPage {
 		for _, extent := range reference.Extents {
 			if extent.Blob.ID.Compare(firstBlob) >= 0 {
 				first, end := extent.GetStripeRange()
@@ -51,7 +69,7 @@ func (s *scrubStep) replaceAbsentInlineFragments() {
 		return
 	}
 	s.ranges = slices.DeleteFunc(s.ranges, func(stripes stripeRange) bool { return isAbsent[stripes.blob.ID] })
-	for reference := range history.ScanReferences(s.view, allocation, nil) {
+	for reference := range s.scanPage {
 		for _, extent := range reference.Extents {
 			address := wire.FragmentAddress{Blob: extent.Blob.ID, Slot: s.slot}
 			if isAbsent[address.Blob] && s.scrubber.rebuilder.RequestReplacement(allocation, reference.Key, extent.Blob, address) {

@@ -40,7 +40,10 @@ type scrubState struct {
 	// period is the result of getScrubPeriod when the pass began.
 	period int64
 	cursor scrubCursor
-	// ranges is not stored. It has what remains of the cursor's allocation, and is nil until that is listed.
+	// storedPosition holds page and scan. scan is nil if the store has no segments.
+	page referencePage
+	scan kv.SegmentScan
+	// ranges is not stored. It has what remains of page, and is nil until that is listed.
 	ranges []stripeRange
 }
 
@@ -54,11 +57,14 @@ func (s *scrubState) Code(c *codec.Codec) {
 	s.cursor.Code(c)
 }
 
-// Scrubber reads every fragment that the committed histories name, in passes over the node's replicas.
+// Scrubber checks every fragment that the committed histories name. A pass first scans the store's segments sequentially.
+// It then looks up the fragments of the node's replicas in the index, and reads only those that the scan has not verified.
 type Scrubber struct {
 	*host.Host
 	// ObserveAllocation, if set before the first pass, is called once a pass has checked the keys of an allocation.
 	ObserveAllocation func(cluster.AllocationID)
+	// MaxPageLength bounds the references of a page and their ranges, and with them the scrub's memory. Tests lower it.
+	MaxPageLength int
 
 	replicator         *catchup.Replicator
 	rebuilder          *rebuild.Rebuilder
@@ -81,6 +87,7 @@ type Scrubber struct {
 // New returns a Scrubber that starts a pass in each interval. 0 selects DefaultInterval.
 func New(node *host.Host, replicator *catchup.Replicator, rebuilder *rebuild.Rebuilder, interval time.Duration) *Scrubber {
 	s := &Scrubber{Host: node, replicator: replicator, rebuilder: rebuilder, interval: cmp.Or(interval, DefaultInterval)}
+	s.MaxPageLength = defaultPageLength
 	s.tasks = scheduler.NewQueue(s.Environment, 1, scheduler.MaxBackoff, s.runScrub)
 	s.contentComparisons = scheduler.NewQueue(s.Environment, contentComparisonConcurrency, scheduler.MaxBackoff, s.runContentComparison)
 	s.tasks.Gate = &scheduler.Gate{Throttle: s.Throttle, IsPaused: s.Throttle.IsPaused, MustYield: rebuilder.HasRepairBacklog}
@@ -105,6 +112,9 @@ func (s *Scrubber) LoadScrubState() {
 	if value := s.Store.Get(scrubKey); value == nil || codec.Decode(value, &s.state) != nil {
 		s.state = scrubState{period: s.getScrubPeriod()}
 	}
+	if s.state.IsRunning {
+		s.state.loadPosition(s.Store)
+	}
 }
 
 // StoreInitialScrubState keeps a later start from taking its own period for scrubbed.
@@ -125,7 +135,7 @@ func (s *Scrubber) updateScrubState(state scrubState, mustSave bool) {
 	now := s.Environment.Clock.GetElapsed()
 	if mustSave || now-s.savedAt >= scrubSaveInterval {
 		s.savedAt = now
-		s.Store.Write([]kv.Mutation{{Key: scrubKey, Value: codec.Encode(&state)}})
+		s.Store.Write([]kv.Mutation{{Key: scrubKey, Value: codec.Encode(&state)}, state.makePositionMutation()})
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -157,10 +167,17 @@ func (s *Scrubber) runScrub(_ struct{}, done func(scheduler.Outcome)) {
 	if s.needsNewPass(&state, requestedSerial) {
 		state = scrubState{Status: Status{IsRunning: true, Serial: requestedSerial}, period: s.getScrubPeriod()}
 		s.allocations = nil
+		state.openScan(s.Store, nil)
 		s.rebuilder.InvalidateStalls()
 		s.updateScrubState(state, true)
 		// The comparison finds the replicas whose state differs from that of the other members.
 		s.replicator.CompareAll()
+	}
+	if state.scan != nil && !state.scan.IsFinished() {
+		s.Throttle.RecordCost(scheduler.RoleTarget, scheduler.ReadCost+time.Duration(state.scan.VerifyNextRun())*scheduler.ByteCost)
+		s.updateScrubState(state, false)
+		done(scheduler.RepeatAfter(0))
+		return
 	}
 	if state.IsRunning && s.allocations == nil {
 		s.allocations = s.listAllocationsFrom(state.cursor.allocation)
@@ -183,7 +200,7 @@ func (s *Scrubber) runScrub(_ struct{}, done func(scheduler.Outcome)) {
 	case s.isScrubAwaitingRepair():
 		done(scheduler.RepeatAfter(scheduler.PollInterval))
 	default:
-		state.IsRunning, s.allocations = false, nil
+		state.IsRunning, state.scan, s.allocations = false, nil, nil
 		s.updateScrubState(state, true)
 		s.Logger.Info("scrub finished", "checked_fragments", state.CheckedCount, "damaged_fragments", state.DamagedCount)
 		done(scheduler.Finished)

@@ -44,7 +44,7 @@ func (s *Scrubber) scrubNextFragments(state *scrubState) {
 	for len(s.allocations) > 0 && step.cost < scheduler.BurstCost {
 		allocation := s.allocations[0]
 		if state.cursor.allocation != allocation {
-			state.cursor, state.ranges = scrubCursor{allocation: allocation}, nil
+			state.cursor, state.page, state.ranges = scrubCursor{allocation: allocation}, referencePage{}, nil
 		}
 		if step.scrubAllocation() {
 			s.allocations = s.allocations[1:]
@@ -65,7 +65,7 @@ func (s *scrubStep) scrubAllocation() bool {
 	}
 	s.slot, s.cost = slot, s.cost+scheduler.MessageCost
 	if len(s.cursor.key) != cluster.UniqueKeyLength {
-		s.cursor = scrubCursor{allocation: s.cursor.allocation, key: cluster.UniqueID{}.AppendKey(nil)}
+		s.beginPage(nil)
 		s.scrubber.replicator.CheckCompleteness(s.cursor.allocation)
 		s.scrubber.contentComparisons.Add(s.cursor.allocation, 0)
 		if observe := s.scrubber.ObserveAllocation; observe != nil {
@@ -81,8 +81,17 @@ func (s *scrubStep) scrubAllocation() bool {
 		}
 		s.cost += scheduler.ReadCost / 4
 	}
-	s.ranges = nil
-	return true
+	if s.ranges = nil; len(s.page.end) == 0 {
+		return true
+	}
+	// A page of few distinct ranges would otherwise cost nothing, and one step would list the whole allocation.
+	s.cost += scheduler.BurstCost
+	s.beginPage(s.page.end)
+	return false
+}
+
+func (s *scrubState) beginPage(start []byte) {
+	s.cursor, s.page = scrubCursor{allocation: s.cursor.allocation, key: cluster.UniqueID{}.AppendKey(nil)}, referencePage{start: start}
 }
 
 // scrubRange skips the stripes that an earlier range of the blob has covered, and reports whether it has reached the end.
@@ -104,6 +113,13 @@ func (s *scrubStep) scrubRange(stripes *stripeRange) bool {
 func (s *scrubStep) scrubFragment(blob history.Blob) {
 	store, rebuilder, allocation := s.scrubber.Store, s.scrubber.rebuilder, s.cursor.allocation
 	address := wire.FragmentAddress{Blob: blob.ID, Stripe: s.cursor.stripe, Slot: s.slot}
+	if s.scan != nil {
+		if value := store.Get(replica.MakeFragmentKey(allocation, address)); value != nil && s.scan.IsVerified(value) {
+			s.CheckedCount++
+			s.cost += scheduler.ReadCost / 4
+			return
+		}
+	}
 	fragment, err := replica.ReadFragment(kv.GetDirectView(store), allocation, address)
 	s.cost += scheduler.ReadCost + time.Duration(len(fragment))*scheduler.ByteCost
 	if errors.Is(err, kv.ErrFragmentAbsent) && replica.IsBlobMissing(store, allocation, blob.ID) {

@@ -40,7 +40,8 @@ type Options struct {
 	// must end the process; if it returns, the failed call blocks forever. The default panics.
 	OnFatal func(error)
 	// VerifyFragment reports whether a fragment is intact. Compaction asks it about the fragments of a frame with a wrong
-	// checksum, and moves only the intact ones, because the next read of the others may be correct. The default accepts none.
+	// checksum, and moves only the intact ones, because the next read of the others may be correct.
+	// A segment scan asks it about each fragment. The default accepts none.
 	VerifyFragment func(key, fragment []byte) bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger

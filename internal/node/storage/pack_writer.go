@@ -41,6 +41,9 @@ func (p *packWriter) appendFragment(copied move, fragment []byte) {
 		c.lastPack = c.lastPack.getNext()
 		p.pack, p.frame = &segment{id: c.lastPack, device: p.device}, newFrame(c.lastPack.getStart(), p.frame.data)
 	}
+	if !p.store.options.VerifyFragment(copied.key, fragment) {
+		p.pack.hasInvalidFragment.Store(true)
+	}
 	copied.target = p.frame.appendRecord(copied.key, fragment)
 	p.moves = append(p.moves, copied)
 }

@@ -32,6 +32,8 @@ type segment struct {
 	creationTime time.Time
 	// hasOpenFailed describes the last attempt to open the file.
 	hasOpenFailed atomic.Bool
+	// hasInvalidFragment marks a pack of this process with a fragment that was wrong in an intact frame. A running scan may not cover it.
+	hasInvalidFragment atomic.Bool
 
 	// mutex is held for reading during I/O on file, and for writing to open or close it.
 	mutex   sync.RWMutex
