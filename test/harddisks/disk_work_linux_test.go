@@ -24,6 +24,7 @@ func TestDiskWorkOfOperations(t *testing.T) {
 
 	for index := range 6 {
 		harness.PutFile(t, allocation, fmt.Sprint(index), harness.MakeContent(fmt.Sprint(index), frameSize))
+		c.WaitHealthy() // A member that rebuilds the first file last would keep it in its active segment.
 	}
 	c.WaitForMigration()
 	c.EvictCaches()

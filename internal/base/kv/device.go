@@ -21,6 +21,15 @@ func (p Priority) String() string {
 // DiskTimes has the time for which each priority has occupied a device.
 type DiskTimes [PriorityCount]time.Duration
 
+// BulkStore is a Store that may keep its large fragments on a hard disk.
+type BulkStore interface {
+	HasBulkDevice() bool
+	// GetDiskTimes returns the use of the main device, and then that of the bulk device if the store has one.
+	GetDiskTimes() []DiskTimes
+	// SetRepairShare sets the part of the bulk device's time that PriorityRepair gets under any load. The store bounds it.
+	SetRepairShare(share float64)
+}
+
 // FragmentResult is the result of Store.ReadFragment.
 type FragmentResult struct {
 	Fragment []byte

@@ -14,6 +14,8 @@ const (
 	batchDelay = time.Millisecond
 	// A batch is sent once it has wire.MaxBatchRequests requests, or expects this many bytes of fragments.
 	maxBatchBytes = 256 << 10
+	// runTimeout covers the runs of other targets on a disk that gives repair a tenth of its time. A repeated run would only add to them.
+	runTimeout = 8 * time.Second
 )
 
 // batcher merges the background requests for one peer, across allocations, into FetchBatch messages.
@@ -29,6 +31,8 @@ type BatchKey struct {
 	Peer cluster.NodeID
 	// IsRetry selects the transport's long timeout, so that a rebuild also finishes on a slow network.
 	IsRetry bool
+	// IsRun means that the fragments wait for the peer's hard disk, and so must delay no other request.
+	IsRun bool
 }
 
 type batch struct {
@@ -106,8 +110,12 @@ func (h *Host) sendBatch(b *batch) {
 			isInTime = true
 		}
 	}
+	timeout := BackgroundPeerTimeout
+	if b.IsRun {
+		timeout, b.request.DiskPercent = runTimeout, h.GetRequestedDiskPercent()
+	}
 	if !b.IsRetry {
-		receive = h.AddTimeout(BackgroundPeerTimeout, receive)
+		receive = h.AddTimeout(timeout, receive)
 	}
 	h.Environment.Transport.Call(b.Peer, wire.ClassRepair, &b.request, reply, func(err error) {
 		if err == nil {

@@ -3,6 +3,7 @@ package host
 
 import (
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -35,8 +36,12 @@ type Host struct {
 	Inventory   *inventory.Inventory
 	Throttle    *scheduler.Throttle
 	Progress    *scheduler.Progress
+	// HardDisk is the result of FindHardDisk.
+	HardDisk kv.BulkStore
 
-	batcher batcher
+	batcher              batcher
+	repairShare          repairShare
+	requestedDiskPercent atomic.Uint32
 }
 
 // GetMembership returns the node's entry in group, and whether it has one.

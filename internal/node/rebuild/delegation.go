@@ -19,10 +19,11 @@ const (
 	delegatedRequestBytes = 256 << 10
 )
 
-// shouldDelegate is false under load, where the throttle is the limit. byteCount is the size of the missing fragments.
+// shouldDelegate is false under load, where the throttle is the limit, and for a run, whose parts would each cost a seek.
+// byteCount is the size of the missing fragments.
 func (f *fragmentFetch) shouldDelegate(byteCount int) bool {
 	return byteCount >= len(f.stripes)*minDelegatedFragmentBytes && !f.isRetry && f.sources[0].Slot != f.slot &&
-		!f.rebuilder.Throttle.IsActive()
+		!f.isRun && !f.rebuilder.Throttle.IsActive()
 }
 
 // delegateStripes divides the stripes among the sources. The usual rounds then fetch whatever those did not deliver.
@@ -77,7 +78,7 @@ func (r *Rebuilder) ServeRebuildStripes(request *wire.RebuildStripes, reply func
 	for i, fragment := range r.ReadFragments(&local).Fragments {
 		f.stripes[i].fragments[ownSlot] = fragment
 	}
-	r.budget.usedBytes.Add(int64(byteCount))
+	releaseBudget := r.acquireBudget(byteCount, false)
 	f.done = func() {
 		rebuilt := make([][]byte, len(f.stripes))
 		for i := range f.stripes {
@@ -85,7 +86,7 @@ func (r *Rebuilder) ServeRebuildStripes(request *wire.RebuildStripes, reply func
 			rebuilt[i], _ = f.stripes[i].rebuildFragment(f.slot)
 		}
 		reply(&wire.FetchFragmentsReply{Fragments: rebuilt})
-		r.releaseBudget(byteCount)
+		releaseBudget()
 	}
 	f.startRound()
 }

@@ -37,7 +37,7 @@ func (r *Rebuilder) getRebuildPriority(allocation cluster.AllocationID) int {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	survivorCount := max(cluster.MemberCount-1-r.ranking.byGroup[allocation.Group]-r.ranking.byAllocation[allocation], 0)
+	survivorCount := r.countSurvivors(allocation)
 	// New work waits for the end of the pass, so the rest of the pass takes its priority.
 	if state := r.rebuildStates[allocation]; state != nil && state.pass != nil && state.pass.isRetainedScan && !state.hasNewWork {
 		return priorityRetained + survivorCount
@@ -45,9 +45,18 @@ func (r *Rebuilder) getRebuildPriority(allocation cluster.AllocationID) int {
 	return priorityCurrent + survivorCount
 }
 
+// countSurvivors requires the mutex.
+func (r *Rebuilder) countSurvivors(allocation cluster.AllocationID) int {
+	return max(cluster.MemberCount-1-r.ranking.byGroup[allocation.Group]-r.ranking.byAllocation[allocation], 0)
+}
+
+func (r *Rebuilder) needsRanking() bool {
+	return r.rebuilds.CountTasks() > minRankedLength || r.hasLargeBacklog.Load()
+}
+
 // startRanking makes sure that the survivors are counted while there is a backlog.
 func (r *Rebuilder) startRanking() {
-	if !r.isRanking.Load() && r.rebuilds.CountTasks() > minRankedLength && !r.isRanking.Swap(true) {
+	if !r.isRanking.Load() && r.needsRanking() && !r.isRanking.Swap(true) {
 		r.Environment.Clock.AfterFunc(scheduler.TimerResolution, r.rankAllocations)
 	}
 }
@@ -81,7 +90,7 @@ func (r *Rebuilder) rankAllocations() {
 }
 
 func (r *Rebuilder) makeRankingRequests() map[cluster.NodeID]*wire.ListIncomplete {
-	if r.rebuilds.CountTasks() <= minRankedLength {
+	if !r.needsRanking() {
 		return nil
 	}
 	requests := map[cluster.NodeID]*wire.ListIncomplete{}

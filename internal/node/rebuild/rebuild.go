@@ -21,10 +21,6 @@ const (
 	rebuildGracePeriod = 150 * time.Millisecond
 	// metadataGracePeriod bounds the wait for a pending catch-up, which may release missing blobs.
 	metadataGracePeriod = 5 * time.Second
-	// One step rebuilds at most this much, and then yields to other allocations.
-	loadedStepStripes       = 32
-	maxStepFragmentBytes    = 2 << 20
-	loadedStepFragmentBytes = 128 << 10
 	// maxStepScanCount bounds the records that a step reads with the replica locked.
 	maxStepScanCount = 2048
 )
@@ -32,6 +28,8 @@ const (
 // rebuildState belongs to the allocation's rebuild task, which makes passes over
 // the missing blobs in key order. A blob that fails is skipped, and retried by a later pass.
 type rebuildState struct {
+	// creationTime is the elapsed time from which the deadline counts.
+	creationTime time.Duration
 	// pass is nil between two passes.
 	pass *rebuildPass
 	// Blobs that were recorded up to failedVersion have failed, and wait for retryAt.
@@ -144,7 +142,7 @@ func (r *Rebuilder) loadRebuildState(allocation cluster.AllocationID, isNeeded b
 		delete(r.rebuildStates, allocation)
 		delete(r.stalledRebuilds, allocation)
 	} else if r.rebuildStates[allocation] == nil {
-		r.rebuildStates[allocation] = &rebuildState{}
+		r.rebuildStates[allocation] = &rebuildState{creationTime: r.Environment.Clock.GetElapsed()}
 	}
 	return r.rebuildStates[allocation]
 }
@@ -186,12 +184,7 @@ func (r *Rebuilder) rebuildNextStripes(
 	fetch := &fragmentFetch{
 		rebuilder: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1,
 	}
-	limits := stepLimits{
-		r.Throttle.SelectLimit(wire.MaxRebuiltStripes, loadedStepStripes),
-		// The last stripe of a step exceeds this limit, and StoreRebuilt refuses a step that exceeds the budget.
-		int(min(int64(r.Throttle.SelectLimit(maxStepFragmentBytes, loadedStepFragmentBytes)), max(r.Store.GetMetadataBudget()/2, 1))),
-	}
-	byteCount := 0
+	limits, byteCount := r.getStepLimits(), 0
 	var snapshot kv.Snapshot
 	if fetch.isWorthStarting() {
 		r.Replicas.WithReplica(allocation, func(replica *replica.Replica) {
@@ -201,7 +194,7 @@ func (r *Rebuilder) rebuildNextStripes(
 	if snapshot == nil {
 		pass.isScanned, pass.hasFailed, pass.lacksSources = true, true, true
 	} else {
-		fetch.stripes, byteCount = pass.scanStripes(snapshot, allocation, slot, limits)
+		fetch.stripes, byteCount, fetch.isRun = pass.scanStripes(snapshot, allocation, slot, limits)
 		snapshot.Close()
 	}
 	if len(fetch.stripes) == 0 {
@@ -214,16 +207,9 @@ func (r *Rebuilder) rebuildNextStripes(
 	if fetch.sources[0].Slot != slot {
 		byteCount *= cluster.DataCount
 	}
-	r.Throttle.RecordCost(scheduler.RoleTarget,
-		time.Duration(len(fetch.stripes)+1)*scheduler.FragmentRepairCost+time.Duration(byteCount)*scheduler.ByteCost)
-	r.budget.usedBytes.Add(int64(byteCount))
-	fetch.done = func() {
-		position, succeeded := r.storeStripes(fetch, pass)
-		pass.hasFailed = pass.hasFailed || !succeeded
-		// Holding the budget until the sync keeps repair from outrunning the disk.
-		r.Store.AfterSync(position, func() { r.releaseBudget(byteCount) })
-		done()
-	}
+	r.Throttle.RecordCost(scheduler.RoleTarget, getRebuildCost(int64(len(fetch.stripes)+1), int64(byteCount)))
+	releaseBudget := r.acquireBudget(byteCount, fetch.isRun)
+	fetch.done = func() { r.storeStripes(fetch, fetch.stripes, pass, releaseBudget, done) }
 	if isDelegated {
 		fetch.delegateStripes()
 	} else {
@@ -231,16 +217,15 @@ func (r *Rebuilder) rebuildNextStripes(
 	}
 }
 
-type stepLimits struct{ stripeCount, byteCount int }
-
 // scanStripes advances the pass by one step, and returns its stripes and the size of their fragments.
 func (p *rebuildPass) scanStripes(
 	store kv.Reader, allocation cluster.AllocationID, slot cluster.Slot, limits stepLimits,
-) (stripes []missingStripe, byteCount int) {
-	scanCount := 0
+) (stripes []missingStripe, byteCount int, isRun bool) {
+	var scanCount, flashCount, runBytes int
 	isFull := func() bool {
 		scanCount++
-		return len(stripes) == limits.stripeCount || byteCount >= limits.byteCount || scanCount > maxStepScanCount
+		return flashCount == limits.stripeCount || byteCount-runBytes >= limits.byteCount || (isRun && runBytes >= limits.runByteCount) ||
+			len(stripes) == wire.MaxRebuiltStripes || scanCount > maxStepScanCount
 	}
 	for missing := range replica.ScanMissingBlobs(store, allocation, p.nextBlob) {
 		if missing.ID != p.nextBlob {
@@ -248,24 +233,29 @@ func (p *rebuildPass) scanStripes(
 		}
 		if !p.selectBlob(store, allocation, &missing) {
 			if isFull() {
-				return stripes, byteCount
+				return stripes, byteCount, isRun
 			}
 			continue
 		}
 		for stripeCount := erasure.CountStripes(missing.Size); p.nextStripe < stripeCount; p.nextStripe++ {
 			if isFull() {
-				return stripes, byteCount
+				return stripes, byteCount, isRun
 			}
 			address := wire.FragmentAddress{Blob: missing.ID, Stripe: p.nextStripe, Slot: slot}
 			if missing.FragmentCount == stripeCount || missing.IsLacking(store, allocation, address) {
 				size := erasure.GetStripeSize(missing.Size, p.nextStripe)
 				stripes = append(stripes, missingStripe{blob: missing, index: p.nextStripe, size: size})
-				byteCount += erasure.GetFragmentSize(size)
+				fragmentSize := erasure.GetFragmentSize(size)
+				if byteCount += fragmentSize; limits.isInRun(fragmentSize) {
+					runBytes, isRun = runBytes+fragmentSize, true
+				} else {
+					flashCount++
+				}
 			}
 		}
 	}
 	p.isScanned = true
-	return stripes, byteCount
+	return stripes, byteCount, isRun
 }
 
 // selectBlob reports whether the present scan covers missing.
@@ -284,9 +274,28 @@ func (p *rebuildPass) selectBlob(store kv.Reader, allocation cluster.AllocationI
 	return missing.IsSuperseded || !p.isRetainedScan
 }
 
-// storeStripes rebuilds the node's fragments, and then stores them in one write.
-func (r *Rebuilder) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (position kv.Position, succeeded bool) {
-	allocation, slot, stripes := fetch.allocation, fetch.slot, fetch.stripes
+// storeStripes stores a run in several writes, each after the sync of the last, and any other step in one.
+// Holding the budget until the last sync keeps repair from outrunning the disk.
+func (r *Rebuilder) storeStripes(fetch *fragmentFetch, stripes []missingStripe, pass *rebuildPass, releaseBudget, done func()) {
+	count := 0
+	for byteCount := 0; count < len(stripes) && (!fetch.isRun || byteCount < maxRunWriteBytes); count++ {
+		byteCount += erasure.GetFragmentSize(stripes[count].size)
+	}
+	position, succeeded := r.writeStripes(fetch, stripes[:count], pass)
+	pass.hasFailed = pass.hasFailed || !succeeded
+	if count == len(stripes) {
+		r.Store.AfterSync(position, releaseBudget)
+		done()
+		return
+	}
+	r.Store.AfterSync(position, func() {
+		r.Environment.Clock.AfterFunc(0, func() { r.storeStripes(fetch, stripes[count:], pass, releaseBudget, done) })
+	})
+}
+
+// writeStripes rebuilds the node's fragments, and then stores them in one write.
+func (r *Rebuilder) writeStripes(fetch *fragmentFetch, stripes []missingStripe, pass *rebuildPass) (position kv.Position, succeeded bool) {
+	allocation, slot := fetch.allocation, fetch.slot
 	rebuilt := make([]replica.RebuiltFragment, 0, len(stripes))
 	for i := range stripes {
 		stripe := &stripes[i]

@@ -50,7 +50,9 @@ type fragmentFetch struct {
 	// sources lists those that have not been asked, in order of preference.
 	sources []cluster.SlotHolder
 	isRetry bool
-	done    func()
+	// isRun means that the sources read some of the fragments from hard disks.
+	isRun bool
+	done  func()
 	// scanned and scanPosition identify the state of the replica in which the stripes were missing.
 	scanned      *replica.Replica
 	scanPosition kv.Position
@@ -137,7 +139,7 @@ func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingS
 		request.Addresses[i] = wire.FragmentAddress{Blob: stripe.blob.ID, Stripe: stripe.index, Slot: source.Slot}
 		byteCount += erasure.GetFragmentSize(stripe.size)
 	}
-	key := host.BatchKey{Peer: source.Node, IsRetry: f.isRetry}
+	key := host.BatchKey{Peer: source.Node, IsRetry: f.isRetry, IsRun: f.isRun}
 	f.rebuilder.FetchFragmentsBatched(key, request, byteCount, func(reply *wire.FetchFragmentsReply) {
 		hasAnswered := len(reply.Fragments) == len(stripes)
 		if hasAnswered {

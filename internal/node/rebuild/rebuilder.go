@@ -21,10 +21,11 @@ const (
 // Rebuilder restores the fragments of one node. It is safe for concurrent use.
 type Rebuilder struct {
 	*host.Host
-	replicator   *catchup.Replicator
-	budget       budget
-	isRanking    atomic.Bool
-	salvageCount atomic.Int32
+	replicator      *catchup.Replicator
+	budget          budget
+	isRanking       atomic.Bool
+	hasLargeBacklog atomic.Bool
+	salvageCount    atomic.Int32
 	// pendingOffers maps an allocation to its *atomic.Int32 of unfinished calls of SuspendLossProofsOf.
 	pendingOffers sync.Map
 	readFailures  readFailures

@@ -69,6 +69,9 @@ func New(config Config, replicas host.Replicas) *Repairer {
 		Replicas: replicas, Inventory: inventory.New(),
 		Throttle: scheduler.NewThrottle(clock, config.Options.FixedShare), Progress: scheduler.NewProgress(clock.GetElapsed()),
 	}
+	if node.HardDisk = host.FindHardDisk(config.Store); node.HardDisk != nil {
+		node.Throttle.FollowDisk(func() kv.DiskTimes { return node.HardDisk.GetDiskTimes()[1] })
+	}
 	for allocation, header := range replica.ScanReplicas(config.Store, 0) {
 		summary := inventory.Summarize(header)
 		node.Inventory.UpdateEntry(allocation, &summary, clock.GetElapsed())

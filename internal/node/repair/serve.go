@@ -48,7 +48,14 @@ func (r *Repairer) serveFetchBatch(request *wire.FetchBatch, reply func(codec.Va
 		readCount += len(request.Fragments[i].Addresses)
 	}
 	cost := scheduler.MessageCost + time.Duration(readCount)*scheduler.ReadCost
-	r.Throttle.RunPaced(scheduler.RoleSource, cost, func() { reply(r.readBatch(request)) })
+	serve := func() { r.Throttle.RunPaced(scheduler.RoleSource, cost, func() { reply(r.readBatch(request)) }) }
+	if r.HardDisk == nil || len(request.Fragments) == 0 {
+		serve()
+		return
+	}
+	// The device's queue bounds these requests. On a worker, they would delay the catch-ups, which need only the flash.
+	r.GrantDiskPercent(request.DiskPercent)
+	r.Environment.Clock.AfterFunc(0, serve)
 }
 
 func (r *Repairer) readBatch(request *wire.FetchBatch) *wire.FetchBatchReply {

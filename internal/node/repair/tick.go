@@ -21,6 +21,7 @@ func (r *Repairer) scheduleTick() {
 			r.ComparePeriodically()
 		}
 		r.Progress.TakeSample(clock.GetElapsed())
+		r.UpdateDeadlines()
 		r.ScheduleScrub()
 		r.scheduleTick()
 	})

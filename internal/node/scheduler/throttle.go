@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -40,6 +41,10 @@ const (
 	// Above these percentages of late samples in one interval, the node is congested.
 	maxLateWritePercent  = 5
 	maxLateWakeUpPercent = 25
+	// So it is while clients and compaction, which stores what a rebuild writes, take more than this of its hard disk.
+	maxDiskUtilization = 0.8
+	// maxDeadlineShare bounds the floor that deadlines set.
+	maxDeadlineShare = 1.0
 )
 
 // The nominal costs of work.
@@ -81,6 +86,11 @@ type Throttle struct {
 	// Work of each role may start while its balance is not negative.
 	balances   [roleCount]time.Duration
 	refilledAt time.Duration
+	// deadlineShare is a further floor.
+	deadlineShare float64
+	// getDiskTimes may be nil. diskTime is the sample of adjustedAt.
+	getDiskTimes func() kv.DiskTimes
+	diskTime     time.Duration
 }
 
 // latencySignal counts the samples that are far above the usual latency. Concurrent samples may overwrite each other's estimate.
@@ -126,6 +136,16 @@ func NewThrottle(clock wire.Clock, fixedShare float64) *Throttle {
 	t.peerLoadTime.Store(int64(now))
 	t.wakeUps.usual.Store(1)
 	return t
+}
+
+// FollowDisk makes the share fall while the node's hard disk is saturated. It must precede all other calls.
+func (t *Throttle) FollowDisk(getDiskTimes func() kv.DiskTimes) { t.getDiskTimes = getDiskTimes }
+
+// SetDeadlineShare sets the share below which a rebuild would miss its deadline. A fixed share ignores it.
+func (t *Throttle) SetDeadlineShare(share float64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deadlineShare = min(share, maxDeadlineShare)
 }
 
 // ObserveRequest must be called for each request of a client.
@@ -222,15 +242,26 @@ func (t *Throttle) adjustShare(now time.Duration) {
 	}
 	floor := min(max(float64(t.writes.sampleCount.Load())*float64(writeCredit)/float64(now-t.adjustedAt), minShare), maxShare)
 	areWritesLate, areWakeUpsLate := t.writes.resetAndCheckLateness(maxLateWritePercent), t.wakeUps.resetAndCheckLateness(maxLateWakeUpPercent)
+	isDiskSaturated := t.resetAndCheckDisk(now - t.adjustedAt)
 	switch {
 	case now-t.adjustedAt > shareLifetime:
 		t.share, t.resetAt = initialShare, now
-	case areWritesLate || areWakeUpsLate:
+	case areWritesLate || areWakeUpsLate || isDiskSaturated:
 		t.share *= decreaseFactor
 	case now-t.resetAt >= increaseDelay:
 		t.share = min(t.share*increaseFactor, maxShare)
 	}
-	t.share, t.adjustedAt = max(t.share, floor), now
+	t.share, t.adjustedAt = max(t.share, floor, t.deadlineShare), now
+}
+
+// resetAndCheckDisk reports whether the hard disk was saturated in the interval since the last call.
+func (t *Throttle) resetAndCheckDisk(interval time.Duration) bool {
+	if t.getDiskTimes == nil {
+		return false
+	}
+	times, previous := t.getDiskTimes(), t.diskTime
+	t.diskTime = times[kv.PriorityForeground] + times[kv.PriorityCompaction]
+	return float64(t.diskTime-previous) > maxDiskUtilization*float64(interval)
 }
 
 // observeWakeUp samples the lateness of a timer. It shows the wait for a core, which a request suffers before the node sees it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/testing/virtualtime"
 )
 
@@ -50,4 +51,22 @@ func TestSourceDelaysRequestsWithinTheirTimeout(t *testing.T) {
 	require.Less(t, servedCount, 5)
 	clock.Advance(2 * IdleTimeout)
 	require.Equal(t, 100, servedCount)
+}
+
+func TestThrottleYieldsToASaturatedDiskDownToTheDeadline(t *testing.T) {
+	clock := virtualtime.NewClock()
+	limiter, busyPriority := NewThrottle(clock, 0), kv.PriorityScrub
+	limiter.FollowDisk(func() (times kv.DiskTimes) {
+		times[busyPriority] = clock.GetElapsed()
+		return times
+	})
+	measureShare := func() float64 {
+		runGreedyWorker(clock, limiter, 2*increaseDelay, time.Millisecond)
+		return runGreedyWorker(clock, limiter, time.Second, time.Millisecond)
+	}
+	require.InEpsilon(t, maxShare, measureShare(), 0.1)
+	busyPriority = kv.PriorityForeground
+	require.InEpsilon(t, float64(writeCredit)/float64(time.Millisecond), measureShare(), 0.1)
+	limiter.SetDeadlineShare(0.4)
+	require.InEpsilon(t, 0.4, measureShare(), 0.1)
 }

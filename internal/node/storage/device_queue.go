@@ -23,6 +23,7 @@ const (
 // The shares of a device's time that background work gets beside any foreground load.
 const (
 	minRepairShare        = 0.1
+	maxRepairShare        = 0.5
 	minCompactionShare    = 0.1
 	urgentCompactionShare = 0.5
 	minScrubShare         = 0.02
@@ -239,7 +240,15 @@ func (q *deviceQueue) checkRefusal(priority kv.Priority, waiterIndex int) error 
 	return nil
 }
 
-// GetDiskTimes returns the use of the main device, and then that of the bulk device if the store has one.
+// HasBulkDevice implements kv.BulkStore.
+func (s *Store) HasBulkDevice() bool { return s.bulk != nil }
+
+// SetRepairShare implements kv.BulkStore.
+func (s *Store) SetRepairShare(share float64) {
+	s.getLastDevice().queue.setShare(kv.PriorityRepair, min(max(share, minRepairShare), maxRepairShare))
+}
+
+// GetDiskTimes implements kv.BulkStore.
 func (s *Store) GetDiskTimes() (times []kv.DiskTimes) {
 	for _, d := range s.devices {
 		times = append(times, d.queue.getUsedTimes())

@@ -62,7 +62,12 @@ type Store struct {
 	background       sync.WaitGroup
 }
 
-var _ kv.Store = (*Store)(nil)
+var _ interface {
+	kv.Store
+	kv.BulkStore
+	kv.RunReader
+	kv.SegmentScanner
+} = (*Store)(nil)
 
 // Open locks the directory at path and opens the store in it, or creates one. It migrates a store of an earlier format.
 // An error wraps ErrLostState if synced writes are damaged or missing, and ErrUnreadable if the device failed a read.

@@ -85,6 +85,8 @@ func (m *Announce) Code(c *codec.Codec) {
 type FetchBatch struct {
 	Histories []FetchHistory
 	Fragments []FetchFragments
+	// DiskPercent, from version 5, is the share of the peer's hard disk that the deadlines of the sender's rebuilds need.
+	DiskPercent uint8
 }
 
 // GetKind implements Request.
@@ -94,6 +96,9 @@ func (*FetchBatch) GetKind() Kind { return KindFetchBatch }
 func (m *FetchBatch) Code(c *codec.Codec) {
 	codec.LimitedSlice(c, &m.Histories, MaxBatchRequests, (*FetchHistory).Code)
 	codec.LimitedSlice(c, &m.Fragments, MaxBatchRequests, (*FetchFragments).Code)
+	if c.HasVersion(5) {
+		codec.Uint(c, &m.DiskPercent)
+	}
 }
 
 // FetchBatchReply answers all of the request's Fragments, and a prefix of its Histories.

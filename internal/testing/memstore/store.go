@@ -57,7 +57,8 @@ type syncWaiter struct {
 // Store is a deterministic kv.Store. It starts no goroutine:
 // callbacks run, in order of registration, inside AfterSync, Sync or SyncTo.
 type Store struct {
-	memoryReader // its mutex guards every field
+	HardDisk
+	memoryReader // its mutex guards every further field
 
 	mode             SyncMode
 	written          kv.Position
