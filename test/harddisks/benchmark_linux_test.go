@@ -1,0 +1,126 @@
+package harddisks
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+	"github.com/picoleta/ostraka/internal/testing/diskcluster"
+	"github.com/picoleta/ostraka/internal/testing/harddisk"
+	"github.com/picoleta/ostraka/test/harness"
+)
+
+var (
+	serverBinary = flag.String("binary", "", "path of another build for the cluster")
+	fileCount    = flag.Int("files", 1600, "number of stored files, whose mean size is 1 MB")
+	nodeRate     = flag.Float64("rate", 42, "operations each second for each node, or 0 to omit the phases under load")
+	loadDuration = flag.Duration("duration", 15*time.Second, "length of a phase under load")
+)
+
+// BenchmarkDiskTime prints what each kind of work costs ten hard disks. Run it with -benchtime 1x. docs/disks.md has the method.
+func BenchmarkDiskTime(b *testing.B) {
+	options := clustertest.Options{Controllers: 1, Binary: *serverBinary, Environment: []string{"OSTRAKA_REPLACE_AFTER=1h"}}
+	c := diskcluster.Start(b, diskcluster.Options{Options: options})
+	files := newFileSet(b, c)
+	work := c.MeasureWork(func() {
+		files.storeFiles(*fileCount)
+		c.WaitForMigration()
+	}).HardDisks
+	printWork("migration", work.WrittenBytes, work)
+
+	for _, class := range sizeClasses[1:] {
+		c.EvictCaches()
+		var count int
+		work := c.MeasureWork(func() { count = files.openFiles(class.size, 10) }).HardDisks
+		fmt.Printf("cold open of %d KiB: %.1f seeks, %.0f ms of disk time\n",
+			class.size>>10, float64(work.ReadSeekCount)/float64(count), work.BusyTime.Seconds()*1000/float64(count))
+	}
+
+	c.EvictCaches()
+	work = c.MeasureWork(func() { c.MustRun("scrub", "--wait") }).HardDisks
+	printWork("scrub", work.ReadBytes, work)
+
+	target := c.Nodes[0]
+	storedBytes := int64(readMetric(c, target, "node_used_bytes"))
+	c.EvictCaches()
+	work = c.MeasureWork(func() {
+		start := replaceDisks(b, c, target)
+		c.WaitHealthy()
+		fmt.Printf("idle rebuild: %.0f MB/s at the target\n", float64(storedBytes)/1e6/time.Since(start).Seconds())
+		c.WaitForMigration()
+	}).HardDisks
+	printWork("idle rebuild, with the target's writes", storedBytes, work)
+	if *nodeRate == 0 {
+		return
+	}
+
+	measureLoad(c, files, "healthy", func() { time.Sleep(*loadDuration) })
+	c.WaitForMigration()
+	storedBytes = int64(readMetric(c, target, "node_used_bytes"))
+	replaceDisks(b, c, target)
+	measureLoad(c, files, "rebuild", func() {
+		time.Sleep(*loadDuration)
+		// The target also stores new files, as its peers do.
+		restoredBytes := readMetric(c, target, "node_used_bytes") - (readMetric(c, c.Nodes[1], "node_used_bytes") - float64(storedBytes))
+		fmt.Printf("loaded rebuild: about %.0f MB/s at the target; %.0f fragments remain\n",
+			restoredBytes/1e6/loadDuration.Seconds(), readMetric(c, target, "node_missing_fragments"))
+	})
+}
+
+func printWork(name string, usefulBytes int64, work harddisk.Counters) {
+	fmt.Printf("%s: %.1f MB for each second of disk time (%d MB read, %d MB written, %d seeks, %d syncs)\n", name,
+		float64(usefulBytes)/1e6/work.BusyTime.Seconds(), work.ReadBytes/1e6, work.WrittenBytes/1e6,
+		work.ReadSeekCount+work.WriteSeekCount, work.SyncCount)
+}
+
+// replaceDisks empties both devices of node, and returns the time of its start.
+func replaceDisks(b *testing.B, c *diskcluster.Cluster, node string) time.Time {
+	c.Wipe(node)
+	paths, err := filepath.Glob(filepath.Join(c.GetBulkDirectory(node), "*"))
+	require.NoError(b, err)
+	for _, path := range paths {
+		require.NoError(b, os.RemoveAll(path))
+	}
+	c.Start(node)
+	c.WaitReady(node)
+	return time.Now()
+}
+
+// readMetric returns 0 for a series that the node lacks.
+func readMetric(c *diskcluster.Cluster, node, series string) float64 {
+	_, page := harness.FetchMonitoring(c.GetProcess(node), "/metrics")
+	_, rest, _ := strings.Cut(page, "\nostraka_"+series+" ")
+	text, _, _ := strings.Cut(rest, "\n")
+	value, _ := strconv.ParseFloat(text, 64)
+	return value
+}
+
+// measureLoad prints the latencies of the mix during phase, and the use of the disks that the nodes report.
+func measureLoad(c *diskcluster.Cluster, files *fileSet, name string, phase func()) {
+	priorities, peers := []string{"foreground", "repair", "compaction", "scrub"}, c.Nodes[1:]
+	readDiskTimes := func() (seconds [4]float64) {
+		for index, priority := range priorities {
+			for _, node := range peers {
+				seconds[index] += readMetric(c, node, fmt.Sprintf(`node_disk_seconds_total{device="bulk",priority="%s"}`, priority))
+			}
+		}
+		return seconds
+	}
+	initialTimes, initialWork, start := readDiskTimes(), c.GetWork(peers...).HardDisks, time.Now()
+	latencies := files.runMix(*nodeRate*float64(len(c.Nodes)), phase)
+	work, percentScale := c.GetWork(peers...).HardDisks.Subtract(initialWork), 100/time.Since(start).Seconds()/float64(len(peers))
+	fmt.Printf("%s: disks %.0f%% busy, %.0f%% seeking:", name, work.BusyTime.Seconds()*percentScale,
+		float64(work.ReadSeekCount+work.WriteSeekCount)*harddisk.SeekTime.Seconds()*percentScale)
+	for index, seconds := range readDiskTimes() {
+		fmt.Printf(" %s %.0f%%", priorities[index], (seconds-initialTimes[index])*percentScale)
+	}
+	fmt.Printf("\n%s\n", latencies)
+}
