@@ -11,7 +11,7 @@ and an idle node delegated its steps in parts of 256 KiB. Each cost six seeks. A
 
 | Question | Adopted | Rejected |
 |---|---|---|
-| The size of a step | 4 MiB from each source, which is one operation of its [queue](device-queue.md). Fragments that stay on flash keep the small limits | Large steps for all, which would bring 24 MiB at once to nodes that gain nothing from it |
+| The size of a step | 4 MiB from each source, which is one operation of its [queue](device-queue.md), and 7.5 MiB while idle. Fragments that stay on flash keep the small limits | Large steps for all, which would bring 24 MiB at once to nodes that gain nothing from it |
 | Who has hard disks | A target with a bulk device assumes that its sources have one | A hint in each reply, as in commit 656c6375, which needs a lifetime and a first small step. The price: a node on flash rebuilds from hard disks at the old rate |
 | Storing a run | Writes of 512 KiB, each after the sync of the last | One write of 4 MiB, for which every small save on the node would wait |
 | Steps in flight under load | One full run. A short one counts as the 1.6 MB that its seek could have read | The idle budget. When a rack is lost, every node is a target, so a source would have 18 runs waiting instead of 6 |

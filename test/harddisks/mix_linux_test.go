@@ -41,7 +41,7 @@ type fileSet struct {
 func newFileSet(b *testing.B, c *diskcluster.Cluster) *fileSet {
 	s := &fileSet{b: b, cluster: c, random: harness.MakeContent("files", 49<<20)}
 	for index := range allocationCount {
-		connection, name := c.NewClient(), fmt.Sprint("film-", index)
+		connection, name := c.NewUncachedClient(), fmt.Sprint("film-", index)
 		_, err := connection.CreateAllocation(b.Context(), name)
 		require.NoError(b, err)
 		s.allocations = append(s.allocations, connection.Allocation(name))

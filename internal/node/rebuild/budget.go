@@ -20,9 +20,11 @@ const (
 
 // A node with a hard disk assumes that its sources have one too. Each step then costs them a seek.
 const (
-	runStepFragmentBytes = 4 << 20
+	// A loaded step is one operation of a source's queue. An idle one, with its last stripe, stays below maxFetchBytes.
+	loadedRunFragmentBytes = 4 << 20
+	maxRunFragmentBytes    = 7<<20 + 512<<10
 	// runBudgetBytes admits one full step under load. More would only wait in the sources' queues.
-	runBudgetBytes = cluster.DataCount * runStepFragmentBytes
+	runBudgetBytes = cluster.DataCount * loadedRunFragmentBytes
 	// A step counts as at least the bytes that its sources could read during their seeks.
 	minRunStepBytes = cluster.DataCount * 1600_000
 	// Fragments from minRunFragmentSize are on the hard disks.
@@ -56,7 +58,7 @@ func (r *Rebuilder) acquireBudget(byteCount int, isRun bool) (release func()) {
 type stepLimits struct {
 	// stripeCount and byteCount apply to the fragments that the sources have on flash.
 	stripeCount, byteCount int
-	// runByteCount applies to the others. It is 0 without hard disks.
+	// runByteCount applies to all fragments of a step that has others. It is 0 without hard disks.
 	runByteCount int
 }
 
@@ -70,7 +72,7 @@ func (r *Rebuilder) getStepLimits() (limits stepLimits) {
 	limits.stripeCount = r.Throttle.SelectLimit(wire.MaxRebuiltStripes, loadedStepStripes)
 	limits.byteCount = int(min(int64(r.Throttle.SelectLimit(maxStepFragmentBytes, loadedStepFragmentBytes)), storeLimit))
 	if r.HardDisk != nil {
-		limits.runByteCount = int(min(runStepFragmentBytes, storeLimit))
+		limits.runByteCount = int(min(int64(r.Throttle.SelectLimit(maxRunFragmentBytes, loadedRunFragmentBytes)), storeLimit))
 	}
 	return limits
 }

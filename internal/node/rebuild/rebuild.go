@@ -224,7 +224,7 @@ func (p *rebuildPass) scanStripes(
 	var scanCount, flashCount, runBytes int
 	isFull := func() bool {
 		scanCount++
-		return flashCount == limits.stripeCount || byteCount-runBytes >= limits.byteCount || (isRun && runBytes >= limits.runByteCount) ||
+		return flashCount == limits.stripeCount || byteCount-runBytes >= limits.byteCount || (isRun && byteCount >= limits.runByteCount) ||
 			len(stripes) == wire.MaxRebuiltStripes || scanCount > maxStepScanCount
 	}
 	for missing := range replica.ScanMissingBlobs(store, allocation, p.nextBlob) {

@@ -19,7 +19,8 @@ import (
 
 func TestRebuildOnHardDisksFetchesLongRunsAndStoresThemInParts(t *testing.T) {
 	const stripeCount = 32
-	for _, fixedShare := range []float64{0, 0.1} {
+	// A share of 5 turns the throttle off, as on an idle node.
+	for fixedShare, stepLengths := range map[float64][]int{5: {30, 2}, 0.1: {16, 16}} {
 		t.Run(fmt.Sprint("fixedShare=", fixedShare), func(t *testing.T) {
 			c, client := startCluster(t)
 			content := makeContent(stripeCount * erasure.StripeSize)
@@ -40,7 +41,8 @@ func TestRebuildOnHardDisksFetchesLongRunsAndStoresThemInParts(t *testing.T) {
 			c.ReplaceMember(0, 1, store)
 			c.RequireConverged(time.Minute)
 			client.RequireFragments(0, blob, content)
-			require.Equal(t, slices.Repeat([]int{stripeCount / 2}, 2*cluster.DataCount), runLengths)
+			require.Equal(t, slices.Repeat(stepLengths[:1], cluster.DataCount), runLengths[:cluster.DataCount])
+			require.Equal(t, slices.Repeat(stepLengths[1:], cluster.DataCount), runLengths[cluster.DataCount:])
 			require.Less(t, store.GetLargestWriteSize(), 3*erasure.MaxFragmentSize)
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -174,4 +175,68 @@ func TestHungHardDiskHoldsFewReadersAndStallsNothingOnFlash(t *testing.T) {
 		_, err = store.ReadFragment(key)
 		require.NoError(t, err)
 	})
+}
+
+// misreadFS flips a bit in each read of exactly one fragment from the main device, while isFailing.
+type misreadFS struct {
+	vfs.FS
+	isFailing atomic.Bool
+}
+
+func (f *misreadFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err == nil && strings.HasSuffix(path, ".log") {
+		file = misreadFile{file, f}
+	}
+	return file, err
+}
+
+type misreadFile struct {
+	vfs.File
+	filesystem *misreadFS
+}
+
+func (f misreadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	length, err := f.File.ReadAt(buffer, offset)
+	if len(buffer) == fullFragmentSize && f.filesystem.isFailing.Load() {
+		buffer[0] ^= 1
+	}
+	return length, err
+}
+
+func TestMigrationKeepsAFragmentWhoseSecondReadDiffers(t *testing.T) {
+	filesystem := &misreadFS{FS: vfs.NewMem()}
+	store := openTestStore(t, newBulkOptions(t, filesystem, manualLimits))
+	model := writeInterleavedBlobs(t, store, 2, 2)
+	filesystem.isFailing.Store(true)
+	require.NoError(t, store.Compact())
+	filesystem.isFailing.Store(false)
+	require.True(t, maps.Equal(model, kvtest.LoadModel(t, store)))
+	require.Zero(t, store.bulk.segmentBytes.Load())
+}
+
+// The pack has several runs, of which a power cut keeps any part.
+func TestPowerCutDuringALongMigrationLosesNothing(t *testing.T) {
+	filesystem, limits := newCrashableFS(), manualLimits
+	limits.minSegmentSize = maxSegmentSize
+	var model kvtest.Model
+	var isMigrating atomic.Bool
+	cutCount := 0
+	store := openTestStore(t, newBulkOptions(t, interceptWrites(filesystem, func(operation errorfs.Op) error {
+		if isMigrating.Load() && strings.HasSuffix(operation.Path, ".pack") {
+			cutCount++
+			restarted, err := Open(testPath, newBulkOptions(t, filesystem.cutPower(50, uint64(cutCount)), limits))
+			require.NoError(t, err)
+			require.NoError(t, restarted.Compact())
+			require.True(t, maps.Equal(model, kvtest.LoadModel(t, restarted)), "cut %d", cutCount)
+			require.Less(t, restarted.bulk.segmentBytes.Load(), int64(len(model)+1)*fullFragmentSize, "the torn pack remains")
+			require.NoError(t, restarted.Close())
+		}
+		return nil
+	}), limits))
+	model = writeInterleavedBlobs(t, store, 4, 9)
+	isMigrating.Store(true)
+	require.NoError(t, store.Compact())
+	isMigrating.Store(false)
+	require.GreaterOrEqual(t, cutCount, 5)
 }

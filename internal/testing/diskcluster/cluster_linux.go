@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 	"github.com/picoleta/ostraka/internal/testing/harddisk"
 	"github.com/picoleta/ostraka/internal/tools/devcluster"
@@ -38,6 +39,7 @@ type Cluster struct {
 	Nodes           []string
 	t               testing.TB
 	deviceDirectory string
+	emulator        *bufio.ReadWriter
 }
 
 // Work sums the counters of each kind of device. Flash has only zeros without Options.CountsFlash.
@@ -85,8 +87,38 @@ func (c *Cluster) startEmulator(options *Options) {
 		assert.NoError(c.t, input.Close())
 		assert.NoError(c.t, command.Wait())
 	})
-	_, err = bufio.NewReader(output).ReadString('\n')
-	require.NoError(c.t, err, "the emulator has not mounted its devices")
+	c.emulator = bufio.NewReadWriter(bufio.NewReader(output), bufio.NewWriter(input))
+	c.waitForEmulator()
+}
+
+func (c *Cluster) waitForEmulator() {
+	require.NoError(c.t, c.emulator.Flush())
+	_, err := c.emulator.ReadString('\n')
+	require.NoError(c.t, err, "the emulator has exited")
+}
+
+// HangHardDisks makes the named nodes' hard disks complete no request until resume is called, or the test ends.
+func (c *Cluster) HangHardDisks(nodes ...string) (resume func()) {
+	sendCommands := func(verb string) {
+		for _, name := range nodes {
+			fmt.Fprintln(c.emulator, verb, getDeviceName("hdd", name))
+			c.waitForEmulator()
+		}
+	}
+	resume = func() { sendCommands("resume") }
+	c.t.Cleanup(resume) // A process that waits for the disk cannot exit.
+	sendCommands("hang")
+	return resume
+}
+
+// NewUncachedClient returns a Go client that reads all content from the nodes.
+func (c *Cluster) NewUncachedClient() *client.Client {
+	config := c.GetClientConfig()
+	config.CacheBytes = new(int64)
+	connection, err := client.Open(c.t.Context(), config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { assert.NoError(c.t, connection.Close()) })
+	return connection
 }
 
 func (c *Cluster) linkDataDirectories(directory string, _ devcluster.Settings) {

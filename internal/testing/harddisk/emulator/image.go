@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -22,6 +23,9 @@ type image struct {
 	model harddisk.Model
 	// queue is nil for flash.
 	queue *requestQueue
+	// hangMutex is locked for writing while isHung. Only the main goroutine uses isHung.
+	hangMutex sync.RWMutex
+	isHung    bool
 }
 
 func newImage(size int, isHardDisk bool) (*image, error) {
@@ -36,7 +40,18 @@ func newImage(size int, isHardDisk bool) (*image, error) {
 	return created, nil
 }
 
+func (i *image) setHung(isHung bool) {
+	if isHung && !i.isHung {
+		i.hangMutex.Lock()
+	} else if !isHung && i.isHung {
+		i.hangMutex.Unlock()
+	}
+	i.isHung = isHung
+}
+
 func (i *image) runTransfer(transfer harddisk.Transfer) {
+	i.hangMutex.RLock()
+	defer i.hangMutex.RUnlock()
 	if i.queue == nil {
 		i.model.ChargeTransfer(transfer)
 		return

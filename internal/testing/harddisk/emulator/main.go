@@ -4,15 +4,16 @@
 //
 // Each device is a loop device on an image in memory, which the command serves through FUSE. So the page cache, readahead,
 // direct I/O and the journal are the kernel's. DIRECTORY/hdd-N has the timing of a hard disk, and DIRECTORY/flash-N only
-// counts. DIRECTORY/images/counters maps those names to harddisk.Counters, as JSON. The command prints "ready" once.
+// counts. DIRECTORY/images/counters maps those names to harddisk.Counters, as JSON.
+// The input lines "hang NAME" and "resume NAME" stop and continue a device. The command prints "ready" at the start and after each.
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"log"
 	"os"
 	"os/exec"
@@ -75,8 +76,7 @@ func serveDevices(directory string, images map[string]*image) error {
 		mounts.Go(func() error { return mountImage(filepath.Join(imageDirectory, name), filepath.Join(directory, name)) })
 	}
 	if err = mounts.Wait(); err == nil {
-		fmt.Println("ready")
-		_, err = io.Copy(io.Discard, os.Stdin)
+		err = runCommands(images)
 	}
 	// Each lazy unmount completes when its last file is closed, and then releases its loop device and its image.
 	for name := range images {
@@ -85,6 +85,24 @@ func serveDevices(directory string, images map[string]*image) error {
 	err = errors.Join(err, unix.Unmount(imageDirectory, unix.MNT_DETACH))
 	server.Wait()
 	return err
+}
+
+// runCommands resumes all devices at the end of the input.
+func runCommands(images map[string]*image) error {
+	defer func() {
+		for _, served := range images {
+			served.setHung(false)
+		}
+	}()
+	input := bufio.NewScanner(os.Stdin)
+	for fmt.Println("ready"); input.Scan(); fmt.Println("ready") {
+		verb, name, _ := strings.Cut(input.Text(), " ")
+		if images[name] == nil || (verb != "hang" && verb != "resume") {
+			return fmt.Errorf("command is %q, expected hang or resume, and the name of a device", input.Text())
+		}
+		images[name].setHung(verb == "hang")
+	}
+	return input.Err()
 }
 
 func runProgram(arguments ...string) (string, error) {
