@@ -8,7 +8,7 @@ A node with 11 TB has 66 million files at a mean of 1 MB, and ten times as many 
 With 100 million fragment keys and 4 cores, a lookup read 25 times more from the index's files than with 8 cores.
 
 Pebble gives its cache four shards for each core, unless they would be below 4 MiB, and then four in all. So 4 cores had shards of 6 MiB, and 8 cores had 24 MiB.
-Tables doubled in size with each level, and a table's filter is one block. A filter of several MiB did not stay in its shard, and each lookup read it again.
+Tables doubled in size with each level, and a table's filter is one block. A few filters of several MiB can overflow a shard, and lookups then read them again and again.
 
 ## Options
 
@@ -26,6 +26,13 @@ The filter's rebuild scans the whole index, and ran on the compactor's goroutine
 
 Random lookups of present keys with `GOMAXPROCS=4`, after ingesting fragment keys as checkpoints do. Cells have the bytes that a lookup read from the index's files.
 
-| Store | 7 million keys | 39 million | 101 million |
-|---|---|---|---|
-| Small tables alone, with a cache of 96 MiB | 2,504 | 2,698 | 15,985 |
+| Store; one run each | 7 million keys | 39 million | 101 million | Largest filter above the last level |
+|---|---|---|---|---|
+| Release 0.2.0 | 2,500 | 2,708 | 2,811 | 2.5 MiB |
+| Small tables alone, with a cache of 96 MiB | 2,504 | 2,698 | 15,985 | 1.2 MiB |
+| Small tables, and 16 GiB of memory | 2,473 | 2,695 | 2,744 | 1.1 MiB |
+
+**A wrong guess:** that small tables alone remove the fault. At 101 million keys, the filters and index blocks that lookups need take 57 MiB. A hash spreads them over 16 shards of 6 MiB, so whether one overflows
+depends on the tables' file numbers. This run of the release had no such shard, unlike the one that found the fault, and the run with small tables had one. So the measured gain is that of the larger cache.
+
+The small tables stay by reasoning, without a measured gain. On 32 cores with 16 GiB, the shards still have 4 MiB: two of the release's filters overflow one, and it takes four of the new ones.

@@ -11,7 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/node/scheduler"
 )
 
-// rebuildDeadlines is indexed by the number of further members that an allocation can lose. journal/rebuild-on-hard-disks.md has the reasons.
+// rebuildDeadlines is indexed by the number of further members that an allocation can lose: journal/rebuild-on-hard-disks.md.
 var rebuildDeadlines = [...]time.Duration{20 * time.Minute, 90 * time.Minute, 6 * time.Hour, 24 * time.Hour}
 
 const (

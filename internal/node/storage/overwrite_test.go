@@ -31,10 +31,9 @@ type overwriteLoad struct {
 }
 
 // startOverwriteLoad fills liveFraction of the capacity, in a random order.
-func startOverwriteLoad(store *Store, liveFraction, hotShare float64, fragmentSize int) *overwriteLoad {
-	l := &overwriteLoad{store: store, random: rand.New(rand.NewPCG(1, 2)), hotShare: hotShare}
-	l.fragment = kvtest.NewGenerator(1).GenerateBytes(fragmentSize)
-	l.keyCount = int(liveFraction*float64(store.GetUsage().Capacity)) / fragmentSize
+func startOverwriteLoad(store *Store, liveFraction, hotShare float64, fragment []byte) *overwriteLoad {
+	l := &overwriteLoad{store: store, random: rand.New(rand.NewPCG(1, 2)), hotShare: hotShare, fragment: fragment}
+	l.keyCount = int(liveFraction*float64(store.GetUsage().Capacity)) / len(fragment)
 	for _, index := range l.random.Perm(l.keyCount) {
 		l.writeFragment(index)
 	}
@@ -90,7 +89,7 @@ func BenchmarkOverwrites(b *testing.B) {
 				options.Capacity = 1 << 30
 				store, err := Open(b.TempDir(), options)
 				require.NoError(b, err)
-				load := startOverwriteLoad(store, livePercent/100, hotShare, fragmentSize)
+				load := startOverwriteLoad(store, livePercent/100, hotShare, kvtest.NewGenerator(1).GenerateBytes(fragmentSize))
 				load.overwriteFragments(load.keyCount)
 				startBytes := countWrittenBytes(b)
 				for b.Loop() {
@@ -114,7 +113,7 @@ func TestOverwritesAtHighFillAreDelayedAndNotRefused(t *testing.T) {
 			return nil
 		}), defaultLimits)
 		options.Capacity = 16 << 20
-		load := startOverwriteLoad(openTestStore(t, options), 0.75, 0.9, 11<<10)
+		load := startOverwriteLoad(openTestStore(t, options), 0.75, 0.9, kvtest.NewGenerator(1).GenerateBytes(11<<10))
 		load.writeInterval = 50 * time.Microsecond
 		load.overwriteFragments(2 * load.keyCount)
 		require.Zero(t, load.refusedCount)

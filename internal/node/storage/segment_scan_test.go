@@ -62,7 +62,7 @@ func TestSegmentScanVerifiesNoFragmentOfADamagedSegment(t *testing.T) {
 		"DeletedFile": func(t *testing.T, store *Store, source location) {
 			require.NoError(t, store.options.FS.Remove(store.segments.getSegment(source.address.getSegment()).getPath()))
 		},
-		"InvalidFragmentInAValidFrame": func(t *testing.T, store *Store, _ location) {
+		"InvalidFragmentInAValidFrame": func(_ *testing.T, store *Store, _ location) {
 			store.options.VerifyFragment = func(key, _ []byte) bool { return !bytes.Equal(key, makeFragmentKey(fragmentCount/2)) }
 		},
 	} {
