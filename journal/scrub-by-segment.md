@@ -35,3 +35,16 @@ References are listed in pages of 32,768, from a stored key. An allocation of on
 ## Measurements
 
 `TestSegmentScanReadsSequentiallyAndResumes` reads a pack of 67 MB with one seek, which is 195 MB for each second of disk time. If a client's read follows every run of 4 MiB, that falls to 145.
+
+On ten emulated disks with 2.8 GB, release 0.2.0 scrubbed 28.5 MB for each second of disk time, with 8,507 seeks. The scan reached 184, with 128 seeks.
+
+One member's store with 5 million files, in one process whose idle heap was 59 MiB. The peaks include garbage, for which a node allows its collector up to 256 MiB.
+
+| Step | Peak heap | CPU for each file |
+|---|---|---|
+| The scan | 174 MiB | 0.3 µs |
+| References in one list, as before | 1,924 MiB | 14 µs |
+| References in pages | 240 MiB | 26 µs, beside a compaction of the index |
+| The check of completeness, which is unchanged | 381 MiB | 2.5 µs |
+
+Pages probably also cost some locality in the index, because each sorts only its own blobs. The two runs do not separate that from the compaction.

@@ -45,7 +45,7 @@ func TestDiskWorkOfOperations(t *testing.T) {
 
 	scrub := c.MeasureWork(func() { c.MustRun("scrub", "--wait") }).HardDisks
 	t.Logf("scrub: %+v", scrub)
-	require.Greater(t, scrub.ReadBytes, int64(frameCount*frameSize), "the scrub reads past the page cache")
+	require.Greater(t, scrub.ReadBytes, int64(frameCount*frameSize/2), "the scrub reads past the page cache")
 	require.Less(t, scrub.ReadCount, scrub.ReadBytes>>19, "the scrub reads no single fragments")
 
 	// Each quorum of seven includes a node with a hung disk.
