@@ -29,6 +29,8 @@ func (p corePool) reserveCores(ctx context.Context, coreCount int) (release func
 	if coreCount == 0 {
 		return func() {}, nil
 	}
+	// The other runners poll the queue's lock, so one that took it again at once would keep it for all of its jobs.
+	time.Sleep(2 * lockPollInterval)
 	queue, err := p.lockFiles(ctx, []string{"queue"}, 1)
 	if err != nil {
 		return nil, err
