@@ -21,6 +21,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/engine/spreading"
 	"github.com/picoleta/ostraka/internal/engine/staging"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/clock"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
@@ -68,6 +69,7 @@ type Engine struct {
 	forwarder struct{ router.GatewayCaller }
 	locations spreading.LocationCache
 	pacers    sync.Map // cluster.GroupID to *overload.Pacer
+	latencies coordinator.MemberLatencies
 
 	// lifetime ends at Close, and bounds background work.
 	lifetime context.Context

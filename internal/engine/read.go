@@ -102,13 +102,15 @@ func (c Call) RunRead(ctx context.Context, options coordinator.ReadOptions) (*hi
 // StartDownload fetches length bytes of the file in result. offset counts from the first of its extents.
 func (h *Handle) StartDownload(ctx context.Context, result *ReadResult, offset, length int64, mayStopEarly bool) *transfer.Download {
 	extents := history.SliceExtents(result.Answer.File.Extents, offset, length)
-	return transfer.NewDownload(ctx, h.engine.env, result.allocation, extents, mayStopEarly)
+	options := transfer.DownloadOptions{MayStopEarly: mayStopEarly, Latencies: &h.engine.latencies}
+	return transfer.NewDownload(ctx, h.engine.env, result.allocation, extents, options)
 }
 
-// DownloadExtent returns the bytes of one extent of the allocation id, in a new buffer.
-func (h *Handle) DownloadExtent(ctx context.Context, id cluster.AllocationID, extent history.Extent) ([]byte, error) {
+// DownloadExtent returns the bytes of one extent of the allocation id, in a new buffer. sequence is that of transfer.DownloadOptions.
+func (h *Handle) DownloadExtent(ctx context.Context, id cluster.AllocationID, extent, sequence history.Extent) ([]byte, error) {
 	defer h.BeginCall().recordRead(id, h.engine.env.Clock.GetElapsed())
-	download := transfer.NewDownload(ctx, h.engine.env, id, []history.Extent{extent}, false)
+	options := transfer.DownloadOptions{Latencies: &h.engine.latencies, Sequence: sequence}
+	download := transfer.NewDownload(ctx, h.engine.env, id, []history.Extent{extent}, options)
 	defer download.Close()
 	data := make([]byte, 0, extent.Length)
 	for len(data) < cap(data) {

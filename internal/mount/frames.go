@@ -55,7 +55,9 @@ func (f *fileSystem) prefetchFrames(directory *node, name string) {
 		if err != nil || !frame.isPresent() || !f.cache.HasSpaceForReadAhead() {
 			return
 		}
-		frame.content.Prefetch(0, maxPrefetchedFrameBytes)
+		if !frame.content.PrefetchWhenIdle(maxPrefetchedFrameBytes) {
+			return
+		}
 		name = makeNextFrameName(name)
 	}
 }

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -152,6 +153,34 @@ func SliceData(fragments *Fragments, size, start, end int) [][]byte {
 		parts = append(parts, fragment[max(start-offset, 0):min(end-offset, shardSize)])
 	}
 	return parts
+}
+
+// RestoreDataShards fills each nil data slot with a fragment in a buffer from acquire, and checks the stripe checksum.
+// Such a fragment has no checksum of its own, so it serves only SliceData. The caller has verified each fragment.
+func RestoreDataShards(fragments *Fragments, size int, acquire func(slot cluster.Slot, size int) []byte) error {
+	stripeChecksum, err := checkFragments(fragments[:], size)
+	if err != nil {
+		return err
+	}
+	restored, shards := *fragments, shardTables.Get().(*WideFragments)
+	defer releaseShardTable(shards)
+	for slot, fragment := range fragments {
+		if fragment != nil {
+			shards[slot] = GetShard(fragment)
+		} else if slot < cluster.DataCount {
+			restored[slot] = acquire(cluster.Slot(slot), GetFragmentSize(size))
+			shards[slot] = GetShard(restored[slot])[:0]
+			binary.LittleEndian.PutUint64(restored[slot][GetShardSize(size):], stripeChecksum)
+		}
+	}
+	if err := getEncoder().ReconstructData(shards[:len(fragments)]); err != nil {
+		return fmt.Errorf("reconstruct stripe of %d bytes: %w", size, err)
+	}
+	if err := checkDataShards(shards, size, stripeChecksum); err != nil {
+		return err
+	}
+	*fragments = restored
+	return nil
 }
 
 // Rebuild fills each nil fragment with the bytes that Encode produced. The

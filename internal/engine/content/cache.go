@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -48,8 +49,9 @@ func (r *run) getEnd() int64 { return r.first.offset + r.length }
 
 // Cache keeps the most recently used blocks in memory, and optionally more on a disk. It is safe for concurrent use.
 type Cache struct {
-	capacity int64
-	disk     *DiskCache
+	capacity  int64
+	disk      *DiskCache
+	createdAt time.Time
 
 	mutex  sync.Mutex
 	blocks map[blockKey]*run
@@ -60,7 +62,7 @@ type Cache struct {
 
 // NewCache returns a cache with memoryBytes of memory. disk may be nil.
 func NewCache(memoryBytes int64, disk *DiskCache) *Cache {
-	return &Cache{capacity: memoryBytes, disk: disk, blocks: map[blockKey]*run{}}
+	return &Cache{capacity: memoryBytes, disk: disk, createdAt: time.Now(), blocks: map[blockKey]*run{}}
 }
 
 // GetMemorySize returns the bytes in memory, including those of pending fetches.
@@ -99,10 +101,10 @@ func (c *Cache) AddBlob(allocation cluster.AllocationID, blob history.Blob, data
 // readExtent copies the bytes of extent to output.
 func (c *Cache) readExtent(ctx context.Context, source *Source, extent history.Extent, output []byte) error {
 	start := time.Now()
-	err := c.copyRuns(ctx, c.requestBlocks(source, extent), extent.Offset, output)
+	err := c.copyRuns(ctx, c.requestBlocks(source, extent, extent), extent.Offset, output)
 	if err != nil && ctx.Err() == nil && time.Since(start) < source.Timeout {
 		// The failed fetch may have been an earlier reader's, whose timeout ended first.
-		err = c.copyRuns(ctx, c.requestBlocks(source, extent), extent.Offset, output)
+		err = c.copyRuns(ctx, c.requestBlocks(source, extent, extent), extent.Offset, output)
 	}
 	return err
 }
@@ -126,8 +128,8 @@ func (c *Cache) copyRuns(ctx context.Context, runs []*run, offset int64, output 
 	return nil
 }
 
-// requestBlocks returns the runs that cover extent, and starts to fetch the missing ones.
-func (c *Cache) requestBlocks(source *Source, extent history.Extent) (runs []*run) {
+// requestBlocks returns the runs that cover extent, and starts to fetch the missing ones. sequence is that of Source.Download.
+func (c *Cache) requestBlocks(source *Source, extent, sequence history.Extent) (runs []*run) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	key := blockKey{allocation: source.Allocation, blob: extent.Blob, offset: extent.Offset / blockSize * blockSize}
@@ -139,7 +141,7 @@ func (c *Cache) requestBlocks(source *Source, extent history.Extent) (runs []*ru
 				runEnd += blockSize
 			}
 			found = c.addRun(key, min(runEnd, extent.Blob.Size)-key.offset)
-			go c.fetchRun(source, found)
+			go c.fetchRun(source, found, sequence, source.Window.BeginFetch(found.length, time.Since(c.createdAt)))
 		} else {
 			c.queue.MoveToBack(found.element)
 		}
@@ -148,12 +150,15 @@ func (c *Cache) requestBlocks(source *Source, extent history.Extent) (runs []*ru
 	return runs
 }
 
-func (c *Cache) fetchRun(source *Source, fetched *run) {
+func (c *Cache) fetchRun(source *Source, fetched *run, sequence history.Extent, fetch transfer.WindowFetch) {
 	defer close(fetched.isFetched)
 	if fetched.data = c.disk.readBlocks(fetched.first, fetched.length); fetched.data != nil {
+		source.Window.EndFetch(fetch, false, time.Since(c.createdAt))
 		return
 	}
-	fetched.data, fetched.err = source.Download(history.Extent{Blob: fetched.first.blob, Offset: fetched.first.offset, Length: fetched.length})
+	extent := history.Extent{Blob: fetched.first.blob, Offset: fetched.first.offset, Length: fetched.length}
+	fetched.data, fetched.err = source.Download(extent, sequence)
+	source.Window.EndFetch(fetch, fetched.err == nil, time.Since(c.createdAt))
 	if fetched.err == nil {
 		c.disk.queueRun(fetched)
 		return

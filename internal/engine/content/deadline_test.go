@@ -24,7 +24,7 @@ func (s unavailableStore) StageContent(context.Context, *io.SectionReader, int64
 
 func (unavailableStore) AbortContent(*engine.PreparedBody) {}
 
-func (s unavailableStore) downloadExtent(history.Extent) ([]byte, error) {
+func (s unavailableStore) downloadExtent(_, _ history.Extent) ([]byte, error) {
 	time.Sleep(s.duration)
 	return nil, engine.ErrUnavailable
 }

@@ -38,7 +38,7 @@ func TestReadAheadEndsInAFullCache(t *testing.T) {
 	const capacity = 32 << 20
 	cache, mayEnd := NewCache(capacity, nil), make(chan struct{})
 	defer close(mayEnd)
-	source := Source{Cache: cache, Download: func(history.Extent) ([]byte, error) {
+	source := Source{Cache: cache, Download: func(_, _ history.Extent) ([]byte, error) {
 		<-mayEnd
 		return nil, engine.ErrUnavailable
 	}}

@@ -51,7 +51,7 @@ func (s *memoryStore) AbortContent(body *engine.PreparedBody) {
 	delete(s.blobs, body.Content.Staged[0])
 }
 
-func (s *memoryStore) downloadExtent(extent history.Extent) ([]byte, error) {
+func (s *memoryStore) downloadExtent(extent, _ history.Extent) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.downloadedBytes += extent.Length

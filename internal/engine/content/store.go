@@ -72,11 +72,11 @@ func (s *Store) AbortContent(body *engine.PreparedBody) { s.Handle.AbortBody(bod
 
 // MakeSource returns the source of a file's content.
 func (s *Store) MakeSource(file engine.ReadFile) Source {
-	download := func(extent history.Extent) (data []byte, err error) {
+	download := func(extent, sequence history.Extent) (data []byte, err error) {
 		mayBePruned := false
 		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
 			data, err = s.DownloadLimit.runDownload(s.Lifetime, extent.Length, func() ([]byte, error) {
-				return s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent)
+				return s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent, sequence)
 			})
 			if isOnlyAttempt := s.Timeout == 0; err == nil || isOnlyAttempt || errors.Is(err, wire.ErrOverloaded) {
 				return err
@@ -90,7 +90,7 @@ func (s *Store) MakeSource(file engine.ReadFile) Source {
 		})
 		return data, err
 	}
-	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: download, Timeout: s.Timeout}
+	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: download, Window: s.DownloadLimit.getWindow(), Timeout: s.Timeout}
 }
 
 // isBlobReleased is false without a quorum, also of a data group: a renamed file counts as pruned, although it keeps its blobs.

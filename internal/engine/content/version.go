@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -17,7 +19,10 @@ type Source struct {
 	Cache      *Cache
 	Allocation cluster.AllocationID
 	// Download returns the bytes of extent in a new buffer. It has its own timeout, because several readers share its result.
-	Download func(extent history.Extent) ([]byte, error)
+	// sequence, unless empty, contains extent and the bytes that are expected to be read with it.
+	Download func(extent, sequence history.Extent) ([]byte, error)
+	// Window, unless nil, measures the downloads and paces the read-ahead.
+	Window *transfer.Window
 	// Timeout is Store.Timeout. A call that has waited for less repeats a failed transfer, which may have begun long before it.
 	Timeout time.Duration
 }
@@ -79,11 +84,15 @@ func (v *Version) GetMemorySize() (size int) {
 	return size
 }
 
+// findPart returns the index of the part that has offset, or len(v.parts).
+func (v *Version) findPart(offset int64) int {
+	return sort.Search(len(v.parts), func(i int) bool { return v.parts[i].offset+v.parts[i].extent.Length > offset })
+}
+
 // scanParts yields the parts that overlap [start, end), clipped to that range.
 func (v *Version) scanParts(start, end int64) iter.Seq[part] {
 	return func(yield func(part) bool) {
-		first := sort.Search(len(v.parts), func(i int) bool { return v.parts[i].offset+v.parts[i].extent.Length > start })
-		for _, clipped := range v.parts[first:] {
+		for _, clipped := range v.parts[v.findPart(start):] {
 			skipped := max(start-clipped.offset, 0)
 			clipped.offset += skipped
 			clipped.extent.Offset += skipped
@@ -127,7 +136,24 @@ func (v *Version) ReadAt(ctx context.Context, output []byte, offset int64) error
 func (v *Version) Prefetch(start, end int64) {
 	for fetched := range v.scanParts(start, end) {
 		if fetched.data == nil && !fetched.extent.IsHole() {
-			v.source.Cache.requestBlocks(&v.source, fetched.extent)
+			v.source.Cache.requestBlocks(&v.source, fetched.extent, fetched.extent)
 		}
 	}
+}
+
+// prefetchStripe starts to fetch from offset to the end of its stripe or part, and returns that end.
+// The reader is expected to read everything from sequenceStart on. offset must lie within the content.
+func (v *Version) prefetchStripe(offset, sequenceStart int64) (end int64) {
+	whole := v.parts[v.findPart(offset)]
+	if whole.data != nil || whole.extent.IsHole() {
+		return whole.offset + whole.extent.Length
+	}
+	clipExtent := func(start int64) history.Extent {
+		skipped := max(start-whole.offset, 0)
+		return history.Extent{Blob: whole.extent.Blob, Offset: whole.extent.Offset + skipped, Length: whole.extent.Length - skipped}
+	}
+	fetched := clipExtent(offset)
+	fetched.Length = min(fetched.Length, erasure.StripeSize-fetched.Offset%erasure.StripeSize)
+	v.source.Cache.requestBlocks(&v.source, fetched, clipExtent(min(sequenceStart, offset)))
+	return offset + fetched.Length
 }

@@ -1,10 +1,10 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +12,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -37,23 +36,21 @@ var fetchCount, readAheadCount atomic.Int64
 // further ones are small, because each of a burst of receivers that stall would otherwise hold a stripe.
 var largeSegmentCount atomic.Int64
 
-// decodeBuffers are used only during the reconstruction of a stripe, so all downloads share them.
-var decodeBuffers = makeFreeList(stripePool)
-
 // zeros is the content of holes.
 var zeros [erasure.StripeSize]byte
 
 // Download reads a list of extents in order, with read-ahead. It is not safe for concurrent use.
 type Download struct {
 	ctx        context.Context
-	cancel     context.CancelFunc
 	env        *wire.Environment
 	allocation cluster.AllocationID
+	latencies  *coordinator.MemberLatencies
+	link       *Window
 
 	// mutex excludes stallTimer from the fields below. ReadSegment releases it while it waits.
 	mutex sync.Mutex
 	// unrequested has the bytes that no segment covers yet.
-	unrequested []history.Extent
+	unrequested []sequentialExtent
 	inFlight    []*segment
 	// current holds the buffers of the bytes that ReadSegment returned last.
 	current    *segment
@@ -67,13 +64,16 @@ type Download struct {
 	recoveryBytes int64
 }
 
-// segment is the part of an extent that lies in one stripe. Its fields belong to its goroutine until isFetched is closed.
+// segment is the part of an extent that lies in one stripe. The fields below isFetched belong to its fetch until that is closed.
 type segment struct {
 	blob       history.Blob
 	stripe     uint32
 	start, end int // within the stripe
+	sequence   stripeRange
 	// isLarge means that largeSegmentCount includes the segment.
 	isLarge bool
+	// cancel is nil for a hole.
+	cancel func(cause error)
 
 	isFetched chan struct{}
 	// unread aliases payloads.
@@ -82,15 +82,28 @@ type segment struct {
 	err      error
 }
 
-// NewDownload returns a download that owns extents. The read-ahead grows with its progress, from 1 stripe if it may stop early.
+// DownloadOptions has the optional parameters of NewDownload.
+type DownloadOptions struct {
+	// MayStopEarly makes the read-ahead start with 1 stripe, and grow with the progress.
+	MayStopEarly bool
+	// Latencies is shared by the downloads of a process.
+	Latencies *coordinator.MemberLatencies
+	// Sequence, unless empty, contains the only extent. Later downloads are expected to fetch its remainder.
+	Sequence history.Extent
+}
+
+// NewDownload returns the download of extents.
 func NewDownload(
-	ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool,
+	ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, options DownloadOptions,
 ) *Download {
-	d := &Download{env: env, allocation: allocation, unrequested: extents, window: minReadAhead}
-	if mayStopEarly {
+	d := &Download{ctx: ctx, env: env, allocation: allocation, latencies: options.Latencies, window: staging.MaxWindow}
+	if options.MayStopEarly {
 		d.window = 1
 	}
-	d.ctx, d.cancel = context.WithCancel(ctx)
+	d.link = NewWindow(int64(d.window) * erasure.StripeSize)
+	for _, extent := range extents {
+		d.unrequested = append(d.unrequested, sequentialExtent{extent, getStripeRange(cmp.Or(options.Sequence, extent))})
+	}
 	return d
 }
 
@@ -112,12 +125,14 @@ func (d *Download) ReadSegment() ([]byte, error) {
 func (d *Download) advanceSegment() error {
 	d.adaptWindow()
 	d.releaseCurrent()
+	if err := d.ctx.Err(); err != nil && len(d.inFlight)+len(d.unrequested) > 0 {
+		return err
+	}
 	for d.canStartFetch() {
 		next := d.takeSegment()
 		d.inFlight = append(d.inFlight, next)
-		fetchCount.Add(1)
 		readAheadCount.Add(1)
-		go d.fetchSegment(next)
+		d.startFetch(next)
 	}
 	d.window = min(2*d.window, staging.MaxWindow)
 	if len(d.inFlight) == 0 {
@@ -154,7 +169,7 @@ func (d *Download) canStartFetch() bool {
 	switch {
 	case len(d.inFlight) >= d.window || len(d.unrequested) == 0:
 		return false
-	case len(d.inFlight) > 0 && readAheadCount.Load() >= maxSharedReadAhead:
+	case len(d.inFlight) > 0 && (readAheadCount.Load() >= maxSharedReadAhead || !d.link.HasCapacity()):
 		return false
 	default:
 		return len(d.inFlight) < minReadAhead || fetchCount.Load() < staging.SharedWindow
@@ -167,7 +182,11 @@ func (d *Download) waitForFetch(s *segment) error {
 	if err := notifyObserver(d.ctx); err != nil {
 		return err
 	}
-	<-s.isFetched
+	select {
+	case <-s.isFetched:
+	case <-d.ctx.Done():
+		return d.ctx.Err()
+	}
 	if s.err != nil {
 		return s.err
 	}
@@ -176,7 +195,6 @@ func (d *Download) waitForFetch(s *segment) error {
 
 // Close abandons the read-ahead.
 func (d *Download) Close() {
-	d.cancel()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.stallTimer != nil {
@@ -186,7 +204,7 @@ func (d *Download) Close() {
 	d.releaseReadAhead()
 }
 
-// releaseReadAhead leaves the buffers of running fetches to the garbage collector.
+// releaseReadAhead cancels the running fetches, and leaves their buffers to the garbage collector.
 func (d *Download) releaseReadAhead() {
 	for _, s := range d.inFlight {
 		s.releaseCount()
@@ -196,6 +214,7 @@ func (d *Download) releaseReadAhead() {
 				s.releasePayloads()
 			}
 		default:
+			s.cancel(context.Canceled)
 		}
 	}
 	readAheadCount.Add(-int64(len(d.inFlight)))
@@ -234,7 +253,7 @@ func (d *Download) takeSegment() *segment {
 	}
 	taken := &segment{
 		blob: extent.Blob, stripe: uint32(extent.Offset / erasure.StripeSize),
-		start: int(start), end: int(start + length), isLarge: isLarge, isFetched: make(chan struct{}),
+		start: int(start), end: int(start + length), isLarge: isLarge, sequence: extent.sequence, isFetched: make(chan struct{}),
 	}
 	extent.Offset += length
 	extent.Length -= length
@@ -244,44 +263,63 @@ func (d *Download) takeSegment() *segment {
 	return taken
 }
 
-func (d *Download) fetchSegment(s *segment) {
-	defer close(s.isFetched)
-	defer fetchCount.Add(-1)
+// startFetch sends its requests before it returns, so that the members answer the segments in their order.
+func (d *Download) startFetch(s *segment) {
 	if extent := s.makeExtent(s.start); extent.IsHole() {
 		s.unread = [][]byte{zeros[s.start:s.end]}
+		close(s.isFetched)
 		return
 	}
-	stripeSize := erasure.GetStripeSize(s.blob.Size, s.stripe)
-	shardSize := erasure.GetShardSize(stripeSize)
+	fetchCount.Add(1)
+	fetch := d.link.BeginFetch(int64(s.end-s.start), d.env.Clock.GetElapsed())
+	s.cancel = coordinator.FetchStripe(d.env, d.makeRequest(s), func(fragments *erasure.Fragments, err error) {
+		fetchCount.Add(-1)
+		d.link.EndFetch(fetch, err == nil, d.env.Clock.GetElapsed())
+		if s.err = err; err == nil {
+			s.unread = s.sliceData(fragments)
+		}
+		if s.unread != nil || err != nil {
+			close(s.isFetched)
+			return
+		}
+		// This callback runs on a connection's reader.
+		go func() {
+			defer close(s.isFetched)
+			s.err = s.decodeShards(fragments)
+		}()
+	})
+}
+
+func (d *Download) makeRequest(s *segment) coordinator.StripeRequest {
 	request := coordinator.StripeRequest{
 		Allocation: s.blob.GetAllocation(d.allocation), Blob: s.blob.ID, Stripe: s.stripe, Class: wire.ClassBulk, Payloads: &s.payloads,
+		DiskRun: s.sequence.getDiskRun(s.stripe), Latencies: d.latencies,
 	}
+	shardSize := erasure.GetShardSize(erasure.GetStripeSize(s.blob.Size, s.stripe))
 	for slot := s.start / shardSize; slot*shardSize < s.end; slot++ {
 		request.Needed.Add(cluster.Slot(slot))
 	}
 	if request.Needed.Count() == cluster.DataCount {
 		request.Needed = 0
 	}
-	fragments, err := wait.ForCallback(d.ctx, func(done func(*erasure.Fragments, error)) { coordinator.FetchStripe(d.env, request, done) })
-	s.err = err
+	return request
+}
+
+func (s *segment) sliceData(fragments *erasure.Fragments) [][]byte {
+	return erasure.SliceData(fragments, erasure.GetStripeSize(s.blob.Size, s.stripe), s.start, s.end)
+}
+
+// decodeShards uses buffers no larger than a fragment, because a receiver that stalls keeps the one that it is reading.
+func (s *segment) decodeShards(fragments *erasure.Fragments) error {
+	err := erasure.RestoreDataShards(fragments, erasure.GetStripeSize(s.blob.Size, s.stripe), func(slot cluster.Slot, size int) []byte {
+		s.payloads[slot] = bufferpool.Acquire(size)
+		return s.payloads[slot]
+	})
 	if err != nil {
-		return
+		return fmt.Errorf("%w: decode stripe %d of blob %v: %w", wire.ErrUnavailable, s.stripe, s.blob.ID, err)
 	}
-	s.unread = erasure.SliceData(fragments, stripeSize, s.start, s.end)
-	if s.unread != nil {
-		return
-	}
-	decoded := decodeBuffers.acquireBuffer()
-	defer decodeBuffers.releaseBuffer(decoded)
-	if _, err := erasure.Decode((*decoded)[:0], fragments, stripeSize); err != nil {
-		s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", wire.ErrUnavailable, s.stripe, s.blob.ID, err)
-	}
-	s.releasePayloads()
-	// A receiver that stalls keeps the buffer that it is reading, so none is larger than a shard.
-	for shard := range slices.Chunk((*decoded)[s.start:s.end], erasure.ShardSize) {
-		buffer := bufferpool.Acquire(len(shard))
-		copy(buffer, shard)
-		s.payloads[len(s.unread)] = buffer
-		s.unread = append(s.unread, buffer)
-	}
+	bufferpool.Release(s.payloads[cluster.DataCount:]...)
+	clear(s.payloads[cluster.DataCount:])
+	s.unread = s.sliceData(fragments)
+	return nil
 }

@@ -25,7 +25,7 @@ func TestObserverIsNotifiedBeforeAndAfterASlowFetch(t *testing.T) {
 			notificationTimes = append(notificationTimes, time.Since(startTime))
 			return nil
 		})
-		download := NewDownload(ctx, g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, false)
+		download := NewDownload(ctx, g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, DownloadOptions{})
 		defer download.Close()
 		_, err = download.ReadSegment()
 		require.NoError(t, err)

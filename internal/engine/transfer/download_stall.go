@@ -40,7 +40,7 @@ func (d *Download) checkProgress() {
 // dropReadAhead makes all bytes that ReadSegment has not returned unrequested again.
 // The receiver still uses one buffer of the current segment, so none of those is recycled.
 func (d *Download) dropReadAhead() {
-	var dropped []history.Extent
+	var dropped []sequentialExtent
 	unreadCount := 0
 	for _, data := range d.current.unread {
 		unreadCount += len(data)
@@ -58,6 +58,7 @@ func (d *Download) dropReadAhead() {
 }
 
 // makeExtent returns the bytes of s from start, which counts within the stripe.
-func (s *segment) makeExtent(start int) history.Extent {
-	return history.Extent{Blob: s.blob, Offset: int64(s.stripe)*erasure.StripeSize + int64(start), Length: int64(s.end - start)}
+func (s *segment) makeExtent(start int) sequentialExtent {
+	offset := int64(s.stripe)*erasure.StripeSize + int64(start)
+	return sequentialExtent{history.Extent{Blob: s.blob, Offset: offset, Length: int64(s.end - start)}, s.sequence}
 }

@@ -24,7 +24,7 @@ func TestStalledDownloadDropsItsReadAheadAndKeepsItsBytes(t *testing.T) {
 			const split = erasure.StripeSize + 5
 			download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{
 				{Blob: blob.Blobs[0], Length: split}, {Blob: blob.Blobs[0], Offset: split, Length: blob.Size - split},
-			}, false)
+			}, DownloadOptions{})
 			defer download.Close()
 			for offset, readCount := 0, 0; offset < len(content); readCount++ {
 				data, err := download.ReadSegment()
@@ -52,7 +52,7 @@ func TestBurstOfStalledDownloadsHoldsUnderOneMiBForEach(t *testing.T) {
 		require.NoError(t, err)
 		heldBytes := 0
 		for range downloadCount {
-			download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, false)
+			download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, DownloadOptions{})
 			t.Cleanup(download.Close)
 			_, err := download.ReadSegment()
 			require.NoError(t, err)

@@ -42,6 +42,7 @@ type fakeNode struct {
 	fragments                map[wire.FragmentAddress][]byte
 	fetchCount, renewalCount int
 	backlog, peak            int
+	requestedRuns []wire.DiskRun
 }
 
 func (n *fakeNode) listHeldStripes(slot cluster.Slot, ranges []wire.StripeRange) (held []byte) {
@@ -62,14 +63,18 @@ func (n *fakeNode) listHeldStripes(slot cluster.Slot, ranges []wire.StripeRange)
 // fakeGroup is the transport, directory and clock of a group whose node IDs start as the slots. It runs in a synctest bubble.
 type fakeGroup struct {
 	clock.Clock
-	t      *testing.T
-	start  time.Time
-	env    *wire.Environment
-	stager *staging.Stager
-	calls  sync.WaitGroup
+	t         *testing.T
+	start     time.Time
+	env       *wire.Environment
+	stager    *staging.Stager
+	calls     sync.WaitGroup
+	latencies coordinator.MemberLatencies
 
 	mutex sync.Mutex
 	group *cluster.Group
+	// linkTime is how long each fetched fragment occupies the client's link, which all nodes share.
+	linkTime      time.Duration
+	linkBusyUntil time.Time
 	nodes [2 * cluster.MemberCount]fakeNode
 }
 
@@ -122,7 +127,7 @@ func (g *fakeGroup) Call(id cluster.NodeID, _ wire.TrafficClass, request wire.Re
 			node.fragments[request.Address] = bytes.Clone(request.Fragment)
 		}
 	case *wire.FetchFragments:
-		node.fetchCount++
+		node.fetchCount, node.requestedRuns = node.fetchCount+1, append(node.requestedRuns, request.DiskRun)
 		stored := node.fragments[request.Addresses[0]]
 		payload := bufferpool.Acquire(len(stored))
 		copy(payload, stored)
@@ -135,12 +140,21 @@ func (g *fakeGroup) Call(id cluster.NodeID, _ wire.TrafficClass, request wire.Re
 	node.peak = max(node.peak, node.backlog)
 	g.calls.Go(func() {
 		time.Sleep(delay)
+		time.Sleep(g.reserveLink())
 		g.mutex.Lock()
 		node.backlog--
 		err := node.callError
 		g.mutex.Unlock()
 		done(err)
 	})
+}
+
+func (g *fakeGroup) reserveLink() (delay time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delay = max(time.Until(g.linkBusyUntil), 0) + g.linkTime
+	g.linkBusyUntil = time.Now().Add(delay)
+	return delay
 }
 
 func (g *fakeGroup) modifyNodes(count int, modify func(*fakeNode)) {
@@ -179,7 +193,7 @@ func (g *fakeGroup) uploadBody(ctx context.Context, body io.Reader) (*StagedBody
 }
 
 func (g *fakeGroup) downloadExtents(extents ...history.Extent) (content []byte, err error) {
-	download := NewDownload(g.t.Context(), g.env, cluster.AllocationID{}, extents, true)
+	download := NewDownload(g.t.Context(), g.env, cluster.AllocationID{}, extents, DownloadOptions{MayStopEarly: true, Latencies: &g.latencies})
 	defer download.Close()
 	for {
 		data, err := download.ReadSegment()
@@ -381,7 +395,7 @@ func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 		content := makeContent(stripeCount * erasure.StripeSize)
 		blob, err := g.uploadContent(content)
 		require.NoError(t, err)
-		download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, false)
+		download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, DownloadOptions{})
 		defer download.Close()
 		for offset := 0; offset < len(content); {
 			data, err := download.ReadSegment()
@@ -398,4 +412,11 @@ func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 
 func (*fakeGroup) GetContactTime(cluster.NodeID) time.Duration { return 0 }
 
-func (*fakeGroup) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }
+func (g *fakeGroup) GetProgressTime(cluster.NodeID, time.Duration) time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if time.Until(g.linkBusyUntil) > 0 {
+		return g.GetElapsed()
+	}
+	return 0
+}

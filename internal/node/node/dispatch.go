@@ -161,7 +161,7 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 		if status := n.checkFetchRights(request, sender.GetRights(request.Allocation).OldestVersion, a); status != wire.StatusOK {
 			return status
 		}
-		return n.serveFetchFragments(request, responder, a)
+		return n.serveFetchInRun(request, responder, a)
 	case *wire.FetchHistory:
 		request.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
 		return n.serveFetchHistory(sender, request, responder, a)

@@ -66,6 +66,7 @@ type Node struct {
 	stagingReports      stagingReports
 	reservations        reservations
 	deferralBudget      deferralBudget
+	runReads            runReads
 }
 
 // Start returns a node that serves only its peers' repair until it has compared

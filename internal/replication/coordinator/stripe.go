@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,11 +33,16 @@ type StripeRequest struct {
 	Present erasure.Fragments
 	// Payloads, if set, receives the buffers that the fetched fragments alias. The caller may release them after done.
 	Payloads *[cluster.MemberCount][]byte
+	// DiskRun has the stripes around Stripe that the caller will fetch too.
+	DiskRun wire.DiskRun
+	// Latencies, if set, guides the choice of members, and learns from this stripe.
+	Latencies *MemberLatencies
 }
 
 // FetchStripe calls done once, with all Needed fragments or any K, verified, or with an error.
-func FetchStripe(env *wire.Environment, request StripeRequest, done func(*erasure.Fragments, error)) {
-	f := &stripeFetch{env: env, request: request, done: done, startedAt: env.Clock.GetElapsed()}
+// cancel ends the fetch with its cause, unless it has ended. No further request is sent.
+func FetchStripe(env *wire.Environment, request StripeRequest, done func(*erasure.Fragments, error)) (cancel func(cause error)) {
+	f := &stripeFetch{env: env, request: request, done: done, startedAt: env.Clock.GetElapsed(), usesNeededOnly: true}
 	f.interval, f.timeout = env.Transport.GetHedgeDelay(), stallTimeout
 	if request.Class != wire.ClassForeground {
 		f.interval = 4*f.interval + bulkHedgeDelay
@@ -52,7 +58,17 @@ func FetchStripe(env *wire.Environment, request StripeRequest, done func(*erasur
 	f.mutex.Lock()
 	f.addSources()
 	f.timer = env.Clock.AfterFunc(f.interval, f.handleTimer)
+	if !f.isComplete() {
+		f.askSources(f.startedAt)
+		f.probeSlowSources(f.startedAt)
+	}
+	f.firstSentAt = env.Clock.GetElapsed()
 	f.endEvent()
+	return func(cause error) {
+		f.mutex.Lock()
+		defer f.endEvent()
+		f.err = cause
+	}
 }
 
 type stripeFetch struct {
@@ -63,26 +79,37 @@ type stripeFetch struct {
 	mutex   sync.Mutex
 	request StripeRequest
 	present cluster.SlotSet
-	// arrivedAt is when the last fragment arrived.
-	arrivedAt time.Duration
-	group     *cluster.Group
+	// usesNeededOnly is never set again once it is cleared.
+	usesNeededOnly bool
+	// firstSentAt follows the first requests, and arrivedAt is when the last fragment arrived.
+	firstSentAt, arrivedAt time.Duration
+	group                  *cluster.Group
 	// sources lists the members, then former members.
-	sources    []*fragmentSource
-	errors     SlotErrors
-	timer      wire.Timer
-	interval   time.Duration
-	timerCount int
+	sources          []*fragmentSource
+	errors           SlotErrors
+	timer, lateTimer wire.Timer
+	interval         time.Duration
+	// extraCount is the number of fragments beyond K that stalls have made the stripe ask for.
+	extraCount int
 	err        error
 	isFinished bool
+	// median is the latency against which replies after the end are judged, if hasMedian.
+	median    time.Duration
+	hasMedian bool
 }
 
 type fragmentSource struct {
 	cluster.SlotHolder
 	// isAsked is cleared by the timer, which paces retries.
 	isAsked, isPending, hasFailed bool
+	// isExtra means that another source is asked in place of this pending one. MemberLatencies counts one that isOverdue.
+	isExtra, isOverdue bool
 	// sentAt follows the start of the first request, which wasSent marks. A repetition must not prolong the timeout.
 	sentAt  time.Duration
 	wasSent bool
+	// askedAt and latency describe the last request.
+	askedAt, latency time.Duration
+	hasDelivered     bool
 }
 
 // addSources extends sources with the present map.
@@ -113,8 +140,11 @@ func (f *stripeFetch) endEvent() {
 	}
 	mustFinish := !f.isFinished && (f.isComplete() || f.err != nil)
 	f.isFinished = f.isFinished || mustFinish
-	if !f.isFinished {
-		f.askSources()
+	if now := f.env.Clock.GetElapsed(); !f.isFinished {
+		f.replaceLateSources(now)
+		f.askSources(now)
+	} else if mustFinish && f.err == nil {
+		f.recordLatencies(now)
 	}
 	err := f.err
 	f.mutex.Unlock()
@@ -122,6 +152,9 @@ func (f *stripeFetch) endEvent() {
 		return
 	}
 	f.timer.Stop()
+	if f.lateTimer != nil {
+		f.lateTimer.Stop()
+	}
 	if err != nil {
 		f.done(nil, err)
 		return
@@ -129,44 +162,70 @@ func (f *stripeFetch) endEvent() {
 	f.done(&f.request.Present, nil)
 }
 
-func (f *stripeFetch) askSources() {
-	allowed, count := cluster.AllSlots, cluster.DataCount-f.present.Count()+hedgeCount*f.timerCount
-	if f.canUseNeededOnly() {
+// isAwaited reports whether the stripe counts on the pending request of source.
+func (f *stripeFetch) isAwaited(source *fragmentSource) bool {
+	return source.isPending && !source.isExtra && !f.present.Has(source.Slot)
+}
+
+func (f *stripeFetch) askSources(now time.Duration) {
+	allowed, count := cluster.AllSlots, cluster.DataCount-f.present.Count()+f.extraCount
+	if f.usesNeededOnly = f.usesNeededOnly && f.canUseNeededOnly(now); f.usesNeededOnly {
 		allowed = f.request.Needed
 		count = (allowed &^ f.present).Count()
 	}
 	for _, source := range f.sources {
-		if source.isPending && !f.present.Has(source.Slot) {
+		if f.isAwaited(source) {
 			count--
 		}
 	}
-	for health := wire.HealthUp; health <= wire.HealthDown; health++ {
-		for _, source := range f.sources {
-			if count > 0 && !source.isAsked && (allowed &^ f.present).Has(source.Slot) && f.env.Transport.GetHealth(source.Node) == health {
-				f.askSource(source)
-				count--
-			}
+	if count <= 0 {
+		return
+	}
+	type candidate struct {
+		source *fragmentSource
+		health wire.Health
+		lag    float64
+	}
+	candidates := make([]candidate, 0, cluster.MemberCount)
+	for _, source := range f.sources {
+		if !source.isAsked && (allowed &^ f.present).Has(source.Slot) {
+			candidates = append(candidates, candidate{source, f.getHealth(source), f.request.Latencies.getLag(source.Node, now)})
 		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.health, b.health), cmp.Compare(a.lag, b.lag)) })
+	for _, chosen := range candidates[:min(count, len(candidates))] {
+		f.askSource(chosen.source, f.request.DiskRun)
 	}
 }
 
+// getHealth ignores HealthSlow where the stripe's own latencies decide: on a full link, pings of healthy members are late too.
+func (f *stripeFetch) getHealth(source *fragmentSource) wire.Health {
+	health := f.env.Transport.GetHealth(source.Node)
+	if health == wire.HealthSlow && f.request.Latencies != nil && f.request.Needed == 0 {
+		return wire.HealthUp
+	}
+	return health
+}
+
 // canUseNeededOnly reports whether the members of the Needed slots are all expected to deliver.
-func (f *stripeFetch) canUseNeededOnly() bool {
-	if f.request.Needed == 0 || f.timerCount > 0 || f.group == nil {
+func (f *stripeFetch) canUseNeededOnly(now time.Duration) bool {
+	if f.request.Needed == 0 || f.extraCount > 0 || f.group == nil {
 		return false
 	}
 	for slot := range (f.request.Needed &^ f.present).All() {
-		if source := f.sources[slot]; source.hasFailed || f.env.Transport.GetHealth(source.Node) != wire.HealthUp {
+		source := f.sources[slot]
+		if source.hasFailed || source.isExtra || f.env.Transport.GetHealth(source.Node) != wire.HealthUp ||
+			(!source.wasSent && f.request.Latencies.getLag(source.Node, now) >= slowRangeLag) {
 			return false
 		}
 	}
 	return true
 }
 
-func (f *stripeFetch) askSource(source *fragmentSource) {
-	source.isAsked, source.isPending = true, true
+func (f *stripeFetch) askSource(source *fragmentSource, run wire.DiskRun) {
+	source.isAsked, source.isPending, source.isExtra, source.askedAt = true, true, false, f.env.Clock.GetElapsed()
 	address := wire.FragmentAddress{Blob: f.request.Blob, Stripe: f.request.Stripe, Slot: source.Slot}
-	request, reply := &wire.FetchFragments{Allocation: f.request.Allocation, Addresses: []wire.FragmentAddress{address}},
+	request, reply := &wire.FetchFragments{Allocation: f.request.Allocation, Addresses: []wire.FragmentAddress{address}, DiskRun: run},
 		new(wire.FetchFragmentsReply)
 	f.env.Transport.Call(source.Node, f.request.Class, request, reply, func(err error) {
 		err = wire.GetReplyError(reply.Status, err)
@@ -177,10 +236,12 @@ func (f *stripeFetch) askSource(source *fragmentSource) {
 		defer f.endEvent()
 		source.isPending, f.errors[source.Slot] = false, err
 		source.hasFailed = err != nil && !errors.Is(err, wire.ErrConnectionReplaced)
+		now := f.env.Clock.GetElapsed()
+		f.recordReply(source, err == nil, now)
 		if err == nil && !f.isFinished {
 			f.request.Present[source.Slot] = reply.Fragments[0]
 			f.present.Add(source.Slot)
-			f.arrivedAt = f.env.Clock.GetElapsed()
+			f.arrivedAt = now
 			if f.request.Payloads != nil {
 				f.request.Payloads[source.Slot] = reply.Payload
 			}
@@ -219,7 +280,7 @@ func (f *stripeFetch) handleTimer() {
 	switch elapsed := f.env.Clock.GetElapsed() - f.startedAt; {
 	case elapsed < refusalDelay, !f.hasTimedOut(f.startedAt+elapsed) && possible.Count() >= cluster.DataCount:
 		f.addSources()
-		f.timerCount++
+		f.hedgeIfStalled(f.startedAt + elapsed)
 		f.interval = max(f.interval, min(2*f.interval, maxHedgeInterval))
 		f.timer.Reset(f.interval)
 	case f.group == nil:

@@ -24,6 +24,30 @@ func (a *FragmentAddress) Code(c *codec.Codec) {
 type FetchFragments struct {
 	Allocation cluster.AllocationID
 	Addresses  []FragmentAddress
+	// DiskRun applies to a request with one address. It needs version 5, and affects only the cost of the read.
+	DiskRun DiskRun
+}
+
+// MaxDiskRunStripes bounds what a member reads ahead. It makes a run 3 MiB on each member,
+// which a hard disk reads in twice the time of its seek.
+const MaxDiskRunStripes = 12
+
+// DiskRun has consecutive stripes of a blob, whose fragments a client fetches one by one. A member that must
+// read one of them from its disk reads them all, for one seek. The zero value has no stripes.
+type DiskRun struct {
+	First uint32
+	Count uint8
+}
+
+// HasStripe reports whether the run includes stripe.
+func (r DiskRun) HasStripe(stripe uint32) bool {
+	return stripe >= r.First && stripe-r.First < uint32(r.Count)
+}
+
+// Code implements codec.Value.
+func (r *DiskRun) Code(c *codec.Codec) {
+	codec.Uint(c, &r.First)
+	codec.Uint(c, &r.Count)
 }
 
 // GetKind implements Request.
@@ -36,6 +60,9 @@ func (m *FetchFragments) GetAllocation() cluster.AllocationID { return m.Allocat
 func (m *FetchFragments) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	codec.LimitedSlice(c, &m.Addresses, maxFetchAddresses, (*FragmentAddress).Code)
+	if c.HasVersion(5) {
+		m.DiskRun.Code(c)
+	}
 }
 
 // FetchFragmentsReply has one element for each address: nil if the fragment is absent or damaged.

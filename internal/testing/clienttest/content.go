@@ -14,7 +14,7 @@ func (f *Fixture) WatchContent(path string) (isDeleted func() bool) {
 	answer, err := f.GetHandle().BeginCall().RunQuery(ctx, history.Query{Kind: history.QueryFile, Path: path})
 	require.NoError(f.T, err)
 	return func() bool {
-		_, err := f.GetHandle().DownloadExtent(ctx, allocation.ID, answer.File.Extents[0])
+		_, err := f.GetHandle().DownloadExtent(ctx, allocation.ID, answer.File.Extents[0], history.Extent{})
 		return err != nil
 	}
 }

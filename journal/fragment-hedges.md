@@ -1,0 +1,48 @@
+# A fragment is late only against the others of its stripe
+
+Status: current
+
+## Problem
+
+A stripe asked two further members every 100 ms or so after its requests, and remembered nothing.
+
+- On the client's own full link, the first six replies were still queued then. It downloaded 1.73 bytes for each byte, at 10, 100 and 300 Mbit/s.
+- A member whose disk took 300 ms was asked again for each stripe. The median read of 1 MiB rose from 13 to 131 ms, although a dead member cost nothing.
+- Overloaded disks got up to ten requests for each stripe instead of six.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed delay of 3.9 s | 1.04 bytes for each byte, but a paused member then costs 3.9 s |
+| A percentile of the process's fragment latencies | Not built. Cached, flash and hard-disk reads differ a hundredfold, and the link's queue changes with each window |
+| **The median of the same stripe** | Chosen. Those requests left together, and share the link, the cache state and the load |
+| A message that cancels a request at the node | Not built. A reply in a socket cannot be recalled, and a member with an overdue request gets no further one, so its queue stays short |
+
+`stripe_hedge.go` and `member_latencies.go` have the rules. A range has no other fragment, so it falls back on the process's typical latency, and the six fragments of its hedge then give the median.
+Avoiding a member needs less evidence than a hedge, because it costs a decoding and no bytes. So a member that takes 8 ms beside others with 1 ms is never hedged, and is still avoided after a few stripes.
+A probe is a seventh request, so no reader waits for it. It names no disk run.
+
+## What a real TCP link showed
+
+An emulated link with 40 ms, a queue of 50 ms and CUBIC, on a very busy machine. The cells are bytes on the link for each byte of a file, of which packet headers are 0.04.
+
+| 100 Mbit/s, 64 MiB | Mount | `ostraka get` |
+|---|---|---|
+| Release 0.2.0 | 1.73 | 1.73 |
+| Late at 3 times the median | 1.06, 1.08, 1.13 | 1.05, 1.08, 1.08 |
+| With the three changes below | 1.04, 1.04, 1.05, 1.06 | 1.04, 1.04, 1.05, 1.05 |
+
+The changes were measured only together. A trace of each fragment's latency showed their causes:
+
+- **Wrong guess: six connections share a link evenly.** They differed by 3 to 5 times for seconds. A reply that is arriving now gets twice the time.
+- The transport marked healthy members as slow, because their pings waited in the same queue. Stripes then moved to new connections, which began with a handshake and slow start. Whole stripes now ignore that estimate.
+- Each stripe was requested by its own goroutine, and stripe 7 left before stripe 1. The download now sends them in order.
+
+With the slow disk, the median read of 1 MiB through a mount was 5 ms, as without it. In virtual time, at most 5 of 100 reads wait for a slow member, and four timely probes restore it.
+
+## What remains
+
+A stripe needs the slowest of its six connections. On that link the content arrived at 51 to 63 Mbit/s, against 52 to 57 before, and at 300 Mbit/s with 2 ms at 260 against 170.
+Choosing the least busy six of ten connections for each stripe would fill the distant link, but ten disks would then read each run.
+A new process knows nothing, so its first stripes pay one hedge beside a slow member. The status does not use what clients have learned.
