@@ -119,7 +119,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 	return offset, nil
 }
 
-// ReadAt implements io.ReaderAt. It fetches only the 256 KiB fragments that cover the range.
+// ReadAt implements io.ReaderAt. It fetches the range itself, or for a long one the 256 KiB fragments that cover it.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
 	output := sliceWriter(buffer)
 	readCount, err := f.WriteRangeTo(&output, offset, int64(len(buffer)))

@@ -109,7 +109,7 @@ func New(config Config) *Engine {
 	if self := config.Credentials.Self; self.Role == security.RoleGateway {
 		routerConfig.Self.Gateway = cluster.GatewayID(self.ID)
 	}
-	e.router = router.New(routerConfig)
+	e.router, e.stager.GetClusterVersion = router.New(routerConfig), routerConfig.GetClusterVersion
 	e.placer = spreading.NewPlacer(spreading.Config{Environment: e.env, Stager: e.stager, Router: e.router, StartTask: e.startCleanup})
 	return e
 }

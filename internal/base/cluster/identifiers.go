@@ -113,6 +113,20 @@ func (u *UniqueID) Code(c *codec.Codec) {
 // secretBitCount random bits keep a reader from guessing the ID of a blob, and take 7 bytes when encoded.
 const secretBitCount = 49
 
+// WithRotation returns a result of IDSource.NewBlobID with a rotation below MemberCount. Only cluster version 5 allows one above 0.
+func (u UniqueID) WithRotation(rotation int) UniqueID {
+	u.Sequence |= uint64(rotation) << secretBitCount
+	return u
+}
+
+// GetRotation returns the slot of a blob's first shard. It is in the bits above the secret, which earlier releases left 0.
+func (u UniqueID) GetRotation() int {
+	if rotation := u.Sequence >> secretBitCount; rotation < MemberCount && !u.IsInline() {
+		return int(rotation)
+	}
+	return 0
+}
+
 // IsGuessable reports whether a blob's ID may have a counter as its Sequence, as in release 0.1.0. One in 131,072 secret IDs does too.
 func (u UniqueID) IsGuessable() bool { return u.Sequence < 1<<32 }
 

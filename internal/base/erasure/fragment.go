@@ -6,7 +6,7 @@
 //
 //	shard             ceil(stripe size / 6) bytes
 //	stripe checksum   8 bytes: XXH3 of the stripe's data, equal in all 10 fragments
-//	fragment checksum 8 bytes: binds the fields above to (blob, stripe, slot)
+//	fragment checksum 8 bytes: binds the fields above to (blob, stripe, shard index)
 package erasure
 
 import (
@@ -93,9 +93,10 @@ func getStripeChecksum(fragment []byte) uint64 {
 }
 
 // computeFragmentChecksum hashes in two steps, because a seeded XXH3 derives a new secret on each call.
+// It binds the shard's index instead of the slot, so a build that knows no rotation rejects a rotated fragment.
 func computeFragmentChecksum(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fragment []byte) uint64 {
 	var buffer [32]byte
 	input := binary.LittleEndian.AppendUint64(buffer[:0], xxh3.Hash(fragment[:len(fragment)-checksumSize]))
 	input = binary.LittleEndian.AppendUint32(blob.AppendKey(input), stripe)
-	return xxh3.Hash(append(input, byte(slot)))
+	return xxh3.Hash(append(input, byte(getShardIndex(blob, slot))))
 }

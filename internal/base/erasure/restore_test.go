@@ -2,7 +2,6 @@ package erasure
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,12 +9,11 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
 
-func acquireDirtyBuffer(_ cluster.Slot, size int) []byte { return bytes.Repeat([]byte{0xa5}, size) }
+func acquireDirtyBuffer(_, size int) []byte { return bytes.Repeat([]byte{0xa5}, size) }
 
 func TestRestoreDataShardsFromAnySixFragments(t *testing.T) {
 	for _, size := range []int{1, 7, 6000, 6001} {
-		data := make([]byte, size)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+		data := makeRandomData(size)
 		for slots := range cluster.AllSlots + 1 {
 			if slots.Count() != cluster.DataCount {
 				continue

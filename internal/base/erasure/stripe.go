@@ -89,8 +89,8 @@ func encodeFragments(encoder reedsolomon.Encoder, fragments [][]byte, buffer []b
 	}
 
 	stripeChecksum := xxh3.Hash(data)
-	for slot, shard := range shards[:len(fragments)] {
-		fragments[slot] = shard[:fragmentSize:fragmentSize]
+	for slot := range fragments {
+		fragments[slot] = shards[getShardIndex(blob, cluster.Slot(slot))][:fragmentSize:fragmentSize]
 		writeTrailer(blob, stripe, cluster.Slot(slot), fragments[slot], stripeChecksum)
 	}
 }
@@ -103,7 +103,7 @@ func getShardRange(data []byte, index int) []byte {
 }
 
 // Decode appends the size bytes of a stripe to output and checks them against the
-// stripe checksum. The caller has verified each fragment. Decode writes nothing past
+// stripe checksum. The caller has verified each fragment, and applied OrderByShard. Decode writes nothing past
 // the appended bytes, does not modify fragments, and returns output unextended on error.
 func Decode(output []byte, fragments *Fragments, size int) ([]byte, error) {
 	return decodeFragments(getEncoder(), output, fragments[:], size)
@@ -155,9 +155,9 @@ func SliceData(fragments *Fragments, size, start, end int) [][]byte {
 	return parts
 }
 
-// RestoreDataShards fills each nil data slot with a fragment in a buffer from acquire, and checks the stripe checksum.
+// RestoreDataShards fills each nil data shard with a fragment in a buffer from acquire, and checks the stripe checksum.
 // Such a fragment has no checksum of its own, so it serves only SliceData. The caller has verified each fragment.
-func RestoreDataShards(fragments *Fragments, size int, acquire func(slot cluster.Slot, size int) []byte) error {
+func RestoreDataShards(fragments *Fragments, size int, acquire func(index, size int) []byte) error {
 	stripeChecksum, err := checkFragments(fragments[:], size)
 	if err != nil {
 		return err
@@ -168,7 +168,7 @@ func RestoreDataShards(fragments *Fragments, size int, acquire func(slot cluster
 		if fragment != nil {
 			shards[slot] = GetShard(fragment)
 		} else if slot < cluster.DataCount {
-			restored[slot] = acquire(cluster.Slot(slot), GetFragmentSize(size))
+			restored[slot] = acquire(slot, GetFragmentSize(size))
 			shards[slot] = GetShard(restored[slot])[:0]
 			binary.LittleEndian.PutUint64(restored[slot][GetShardSize(size):], stripeChecksum)
 		}
@@ -187,7 +187,7 @@ func RestoreDataShards(fragments *Fragments, size int, acquire func(slot cluster
 // caller has verified each fragment. On error, fragments is unchanged.
 func Rebuild(blob cluster.UniqueID, stripe uint32, fragments *Fragments, size int) error {
 	// Going through the data checks the stripe checksum, so inconsistent input never gains a valid fragment checksum.
-	data, err := Decode(nil, fragments, size)
+	data, err := Decode(nil, new(OrderByShard(blob, fragments)), size)
 	if err != nil {
 		return err
 	}
@@ -220,11 +220,11 @@ func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fr
 	shards := shardTables.Get().(*WideFragments)
 	defer releaseShardTable(shards)
 	isRequired := make([]bool, cluster.MemberCount)
-	for index, fragment := range fragments {
+	for index, fragment := range OrderByShard(blob, fragments) {
 		switch {
 		case fragment != nil:
 			shards[index] = GetShard(fragment)
-		case index == int(slot):
+		case index == getShardIndex(blob, slot):
 			shards[index], isRequired[index] = rebuilt[:0:shardSize], true
 		case index < cluster.DataCount:
 			shards[index], isRequired[index] = (*scratch)[index*shardSize:index*shardSize:(index+1)*shardSize], true

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// blockSize is the data of one fragment of a full stripe, which is the least that a member sends.
+	// blockSize is the data of one fragment of a full stripe.
 	blockSize = erasure.ShardSize
 	// runOverhead approximates the bytes of a run, its list element and its map slots.
 	runOverhead = 512
@@ -55,14 +55,16 @@ type Cache struct {
 
 	mutex  sync.Mutex
 	blocks map[blockKey]*run
-	queue  list.List // of *run, least recently used first
+	// piecedBlocks are not cached, and have served a piece.
+	piecedBlocks map[blockKey]bool
+	queue        list.List // of *run, least recently used first
 	// unreadBytes is the part of usedBytes that was prefetched, and not read yet.
 	usedBytes, unreadBytes int64
 }
 
 // NewCache returns a cache with memoryBytes of memory. disk may be nil.
 func NewCache(memoryBytes int64, disk *DiskCache) *Cache {
-	return &Cache{capacity: memoryBytes, disk: disk, createdAt: time.Now(), blocks: map[blockKey]*run{}}
+	return &Cache{capacity: memoryBytes, disk: disk, createdAt: time.Now(), blocks: map[blockKey]*run{}, piecedBlocks: map[blockKey]bool{}}
 }
 
 // GetMemorySize returns the bytes in memory, including those of pending fetches.
@@ -100,6 +102,9 @@ func (c *Cache) AddBlob(allocation cluster.AllocationID, blob history.Blob, data
 
 // readExtent copies the bytes of extent to output.
 func (c *Cache) readExtent(ctx context.Context, source *Source, extent history.Extent, output []byte) error {
+	if c.shouldFetchPiece(source, extent) {
+		return fetchPiece(ctx, source, extent, output)
+	}
 	start := time.Now()
 	err := c.copyRuns(ctx, c.requestBlocks(source, extent, extent), extent.Offset, output)
 	if err != nil && ctx.Err() == nil && time.Since(start) < source.Timeout {

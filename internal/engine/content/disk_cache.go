@@ -103,6 +103,16 @@ func (d *DiskCache) writeBlock(key blockKey, data []byte) {
 	d.slots[key], d.slotKeys[slot.index] = slot, key
 }
 
+func (d *DiskCache) hasBlock(key blockKey) bool {
+	if d == nil {
+		return false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, isFound := d.slots[key]
+	return isFound
+}
+
 // readBlocks returns length bytes from the block first on, or nil unless it has them all.
 func (d *DiskCache) readBlocks(first blockKey, length int64) (data []byte) {
 	for start := int64(0); d != nil && start < length; start += blockSize {

@@ -71,7 +71,7 @@ func TestSeekEndsTheReadAhead(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		require.Less(t, f.byteCount, int64(seekCount*(readSize+3*erasure.StripeSize)))
+		require.Less(t, f.byteCount, int64(seekCount*(readSize+4*erasure.StripeSize)))
 	})
 }
 
@@ -112,4 +112,15 @@ func TestPrefetchOfAFrameEndsOnASlowLink(t *testing.T) {
 			require.Equal(t, isExpected, f.byteCount > initialWindowSize)
 		})
 	}
+}
+
+func TestFirstShortReadOfABlockFetchesOnlyItsBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offset, length = 10*blockSize + 5000, 4096
+		f := openLinkedFile(t, 1<<30, 1000e6, time.Millisecond)
+		for _, expectedBytes := range []int64{length, length + blockSize, length + blockSize} {
+			require.NoError(t, f.version.ReadAt(t.Context(), make([]byte, length), offset))
+			require.Equal(t, expectedBytes, f.byteCount)
+		}
+	})
 }

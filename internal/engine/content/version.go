@@ -113,7 +113,7 @@ func (v *Version) scanParts(start, end int64) iter.Seq[part] {
 // ReadAt fills output, which must end within the content.
 func (v *Version) ReadAt(ctx context.Context, output []byte, offset int64) error {
 	end := offset + int64(len(output))
-	if len(v.parts) > 1 {
+	if v.findPart(offset) != v.findPart(end-1) {
 		v.Prefetch(offset, end)
 	}
 	for read := range v.scanParts(offset, end) {

@@ -27,6 +27,9 @@ const (
 
 // Stager holds the flow control and the staging repairer that the uploads of one process share. It is safe for concurrent use.
 type Stager struct {
+	// GetClusterVersion, if it is set before the first upload, lets new blobs have a rotation from version 5 on.
+	GetClusterVersion func() wire.Version
+
 	env *wire.Environment
 	*coordinator.StagingRepairer
 	// uploadCount is the number of unfinished uploads, and stripeCount that of the stripes which wait for their quorum.

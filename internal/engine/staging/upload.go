@@ -78,6 +78,10 @@ func (u *Upload) beginBlob() {
 	if !isPlaced {
 		blob = history.Blob{ID: u.stager.env.IDs.NewBlobID()}
 	}
+	if getVersion := u.stager.GetClusterVersion; getVersion != nil && getVersion() >= 5 {
+		// The secret is random, and so serves as a hash.
+		blob.ID = blob.ID.WithRotation(int(blob.ID.Sequence % cluster.MemberCount))
+	}
 	u.blobs = append(u.blobs, blob)
 	u.stager.TrackBlob(blob.GetAllocation(u.allocation), blob.OmitLocation())
 }

@@ -244,6 +244,11 @@ func (d *Download) takeSegment() *segment {
 	extent := &d.unrequested[0]
 	start := extent.Offset % erasure.StripeSize
 	length := min(extent.Length, erasure.StripeSize-start)
+	// A short range is fetched shard by shard, so that members send only its pieces.
+	shardSize := int64(erasure.GetShardSize(erasure.GetStripeSize(extent.Blob.Size, uint32(extent.Offset/erasure.StripeSize))))
+	if length < 2*shardSize && !extent.IsHole() {
+		length = min(length, shardSize-start%shardSize)
+	}
 	isLarge := length > stalledShardCount*erasure.ShardSize
 	if d.recoveryBytes > 0 || (isLarge && largeSegmentCount.Load() >= staging.SharedWindow) {
 		length, isLarge = min(length, stalledShardCount*erasure.ShardSize-start%erasure.ShardSize), false
@@ -272,22 +277,35 @@ func (d *Download) startFetch(s *segment) {
 	}
 	fetchCount.Add(1)
 	fetch := d.link.BeginFetch(int64(s.end-s.start), d.env.Clock.GetElapsed())
-	s.cancel = coordinator.FetchStripe(d.env, d.makeRequest(s), func(fragments *erasure.Fragments, err error) {
+	request := d.makeRequest(s)
+	s.cancel = coordinator.FetchStripe(d.env, request, func(bySlot *erasure.Fragments, err error) {
 		fetchCount.Add(-1)
 		d.link.EndFetch(fetch, err == nil, d.env.Clock.GetElapsed())
-		if s.err = err; err == nil {
-			s.unread = s.sliceData(fragments)
-		}
-		if s.unread != nil || err != nil {
+		if s.err = err; err != nil {
 			close(s.isFetched)
 			return
 		}
-		// This callback runs on a connection's reader.
-		go func() {
-			defer close(s.isFetched)
-			s.err = s.decodeShards(fragments)
-		}()
+		s.extractData(new(erasure.OrderByShard(s.blob.ID, bySlot)), request.Piece)
 	})
+}
+
+// extractData ends the fetch. It runs on a connection's reader, so it decodes a whole stripe on another goroutine.
+func (s *segment) extractData(fragments *erasure.Fragments, piece erasure.PieceAddress) {
+	finishFetch := func(err error) {
+		if err != nil {
+			s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", wire.ErrUnavailable, s.stripe, s.blob.ID, err)
+		}
+		close(s.isFetched)
+	}
+	if piece.Length > 0 {
+		data, err := erasure.DecodePiece(fragments, s.start/piece.ShardSize)
+		s.unread = [][]byte{data}
+		finishFetch(err)
+	} else if s.unread = s.sliceData(fragments); s.unread != nil {
+		finishFetch(nil)
+	} else {
+		go func() { finishFetch(s.decodeShards(fragments)) }()
+	}
 }
 
 func (d *Download) makeRequest(s *segment) coordinator.StripeRequest {
@@ -296,8 +314,11 @@ func (d *Download) makeRequest(s *segment) coordinator.StripeRequest {
 		DiskRun: s.sequence.getDiskRun(s.stripe), Latencies: d.latencies,
 	}
 	shardSize := erasure.GetShardSize(erasure.GetStripeSize(s.blob.Size, s.stripe))
-	for slot := s.start / shardSize; slot*shardSize < s.end; slot++ {
-		request.Needed.Add(cluster.Slot(slot))
+	for index := s.start / shardSize; index*shardSize < s.end; index++ {
+		request.Needed.Add(erasure.GetShardSlot(s.blob.ID, index))
+	}
+	if request.Needed.Count() == 1 && s.end-s.start < shardSize {
+		request.Piece = erasure.PieceAddress{ShardSize: shardSize, Offset: s.start % shardSize, Length: s.end - s.start}
 	}
 	if request.Needed.Count() == cluster.DataCount {
 		request.Needed = 0
@@ -311,15 +332,19 @@ func (s *segment) sliceData(fragments *erasure.Fragments) [][]byte {
 
 // decodeShards uses buffers no larger than a fragment, because a receiver that stalls keeps the one that it is reading.
 func (s *segment) decodeShards(fragments *erasure.Fragments) error {
-	err := erasure.RestoreDataShards(fragments, erasure.GetStripeSize(s.blob.Size, s.stripe), func(slot cluster.Slot, size int) []byte {
-		s.payloads[slot] = bufferpool.Acquire(size)
-		return s.payloads[slot]
+	err := erasure.RestoreDataShards(fragments, erasure.GetStripeSize(s.blob.Size, s.stripe), func(index, size int) []byte {
+		buffer := bufferpool.Acquire(size)
+		s.payloads[erasure.GetShardSlot(s.blob.ID, index)] = buffer
+		return buffer
 	})
 	if err != nil {
-		return fmt.Errorf("%w: decode stripe %d of blob %v: %w", wire.ErrUnavailable, s.stripe, s.blob.ID, err)
+		return err
 	}
-	bufferpool.Release(s.payloads[cluster.DataCount:]...)
-	clear(s.payloads[cluster.DataCount:])
+	for index := cluster.DataCount; index < cluster.MemberCount; index++ {
+		slot := erasure.GetShardSlot(s.blob.ID, index)
+		bufferpool.Release(s.payloads[slot])
+		s.payloads[slot] = nil
+	}
 	s.unread = s.sliceData(fragments)
 	return nil
 }

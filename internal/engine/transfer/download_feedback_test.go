@@ -162,3 +162,29 @@ func TestRequestsNameTheAlignedRunsOfTheirExtent(t *testing.T) {
 		})
 	})
 }
+
+// The fake members cut no pieces, as those of release 0.2.0.
+func TestHeadersAreOnAllMembersOnlyFromClusterVersion5(t *testing.T) {
+	for version, expectedCount := range map[wire.Version]int{4: 1, 5: cluster.MemberCount} {
+		runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+			g.stager.GetClusterVersion = func() wire.Version { return version }
+			var files []*storedFile
+			for content := makeContent(6000); len(files) < 300; {
+				body, err := g.uploadContent(content)
+				require.NoError(t, err)
+				body.ForgetBlobs(g.stager)
+				g.calls.Wait()
+				files = append(files, &storedFile{g, body.Blobs[0], content})
+				files[len(files)-1].readRange(0, 10)
+			}
+			counts, _ := files[0].takeFetchCounts()
+			require.Len(t, slices.DeleteFunc(counts, func(count int) bool { return count == 0 }), expectedCount)
+
+			g.modifyNodes(4, func(n *fakeNode) { clear(n.fragments) })
+			for _, file := range files {
+				file.readRange(0, file.blob.Size)
+				file.readRange(990, 1020)
+			}
+		})
+	}
+}

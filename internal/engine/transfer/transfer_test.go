@@ -42,7 +42,7 @@ type fakeNode struct {
 	fragments                map[wire.FragmentAddress][]byte
 	fetchCount, renewalCount int
 	backlog, peak            int
-	requestedRuns []wire.DiskRun
+	requestedRuns            []wire.DiskRun
 }
 
 func (n *fakeNode) listHeldStripes(slot cluster.Slot, ranges []wire.StripeRange) (held []byte) {
@@ -75,7 +75,7 @@ type fakeGroup struct {
 	// linkTime is how long each fetched fragment occupies the client's link, which all nodes share.
 	linkTime      time.Duration
 	linkBusyUntil time.Time
-	nodes [2 * cluster.MemberCount]fakeNode
+	nodes         [2 * cluster.MemberCount]fakeNode
 }
 
 func runFakeGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {

@@ -205,6 +205,7 @@ func (n *Node) serveFetchFragments(request *wire.FetchFragments, responder Respo
 	if !kv.TryCached(func() { reply = n.repairer.ReadFragmentsFrom(n.getUnlockedStore(a), request) }) {
 		return statusDeferred
 	}
+	cutPieces(request, reply.Fragments)
 	responder.Reply(&reply)
 	bufferpool.Release(reply.Fragments...)
 	return wire.StatusOK

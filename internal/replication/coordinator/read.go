@@ -346,7 +346,7 @@ func (r *quorumRead) gatherFragments() {
 	}
 	decode := func(fragments *erasure.Fragments, err error) {
 		if err == nil {
-			r.result.Data, err = erasure.Decode(make([]byte, 0, blob.Size), fragments, int(blob.Size))
+			r.result.Data, err = erasure.Decode(make([]byte, 0, blob.Size), new(erasure.OrderByShard(blob.ID, fragments)), int(blob.Size))
 		}
 		if err != nil {
 			r.done(nil, err)

@@ -27,12 +27,14 @@ type StripeRequest struct {
 	Blob       cluster.UniqueID
 	Stripe     uint32
 	Class      wire.TrafficClass
-	// Needed, unless empty, has the data slots of a range. If one of them fails, any K fragments are fetched.
+	// Needed, unless empty, has the slots of a range's data shards. If one of them fails, any K fragments are fetched.
 	Needed cluster.SlotSet
 	// Present has the verified fragments that the caller already holds.
 	Present erasure.Fragments
 	// Payloads, if set, receives the buffers that the fetched fragments alias. The caller may release them after done.
 	Payloads *[cluster.MemberCount][]byte
+	// Piece, unless its Length is 0, makes each result the piece of that range. Its Blob, Stripe and Slot are ignored.
+	Piece erasure.PieceAddress
 	// DiskRun has the stripes around Stripe that the caller will fetch too.
 	DiskRun wire.DiskRun
 	// Latencies, if set, guides the choice of members, and learns from this stripe.
@@ -84,7 +86,7 @@ type stripeFetch struct {
 	// firstSentAt follows the first requests, and arrivedAt is when the last fragment arrived.
 	firstSentAt, arrivedAt time.Duration
 	group                  *cluster.Group
-	// sources lists the members, then former members.
+	// sources lists the members by shard index, then former members.
 	sources          []*fragmentSource
 	errors           SlotErrors
 	timer, lateTimer wire.Timer
@@ -120,8 +122,9 @@ func (f *stripeFetch) addSources() {
 	}
 	f.group = group
 	holders := make([]cluster.SlotHolder, 0, cluster.MemberCount+len(group.Former))
-	for slot, member := range group.Members {
-		holders = append(holders, cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)})
+	for index := range group.Members {
+		slot := erasure.GetShardSlot(f.request.Blob, index)
+		holders = append(holders, cluster.SlotHolder{Node: group.Members[slot].Node, Slot: slot})
 	}
 	for _, holder := range append(holders, group.Former...) {
 		if !slices.ContainsFunc(f.sources, func(source *fragmentSource) bool { return source.SlotHolder == holder }) {
@@ -212,8 +215,10 @@ func (f *stripeFetch) canUseNeededOnly(now time.Duration) bool {
 	if f.request.Needed == 0 || f.extraCount > 0 || f.group == nil {
 		return false
 	}
-	for slot := range (f.request.Needed &^ f.present).All() {
-		source := f.sources[slot]
+	for _, source := range f.sources[:cluster.MemberCount] {
+		if !(f.request.Needed &^ f.present).Has(source.Slot) {
+			continue
+		}
 		if source.hasFailed || source.isExtra || f.env.Transport.GetHealth(source.Node) != wire.HealthUp ||
 			(!source.wasSent && f.request.Latencies.getLag(source.Node, now) >= slowRangeLag) {
 			return false
@@ -227,9 +232,10 @@ func (f *stripeFetch) askSource(source *fragmentSource, run wire.DiskRun) {
 	address := wire.FragmentAddress{Blob: f.request.Blob, Stripe: f.request.Stripe, Slot: source.Slot}
 	request, reply := &wire.FetchFragments{Allocation: f.request.Allocation, Addresses: []wire.FragmentAddress{address}, DiskRun: run},
 		new(wire.FetchFragmentsReply)
+	request.PieceOffset, request.PieceLength = uint32(f.request.Piece.Offset), uint32(f.request.Piece.Length)
 	f.env.Transport.Call(source.Node, f.request.Class, request, reply, func(err error) {
 		err = wire.GetReplyError(reply.Status, err)
-		if err == nil && (len(reply.Fragments) != 1 || !erasure.Verify(address.Blob, address.Stripe, address.Slot, reply.Fragments[0])) {
+		if err == nil && (len(reply.Fragments) != 1 || !f.verifyReply(address, &reply.Fragments[0])) {
 			err = kv.ErrFragmentAbsent
 		}
 		f.mutex.Lock()
@@ -250,6 +256,19 @@ func (f *stripeFetch) askSource(source *fragmentSource, run wire.DiskRun) {
 	if !source.wasSent {
 		source.sentAt, source.wasSent = f.env.Clock.GetElapsed(), true
 	}
+}
+
+// verifyReply replaces a whole fragment by its piece, because a member below version 5 cuts none.
+func (f *stripeFetch) verifyReply(address wire.FragmentAddress, received *[]byte) bool {
+	piece := f.request.Piece
+	if piece.Length == 0 {
+		return erasure.Verify(address.Blob, address.Stripe, address.Slot, *received)
+	}
+	piece.Blob, piece.Stripe, piece.Slot = address.Blob, address.Stripe, address.Slot
+	if !erasure.VerifyPiece(piece, *received) {
+		*received = erasure.CutPiece(piece, *received)
+	}
+	return *received != nil
 }
 
 // hasTimedOut reports whether no source has made progress for the timeout. The replies share the client's link unevenly, so a

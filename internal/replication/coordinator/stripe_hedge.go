@@ -107,7 +107,7 @@ func (f *stripeFetch) hedgeIfStalled(now time.Duration) {
 	}
 }
 
-// probeSlowSources adds a request to a slow member of a data slot from time to time. The stripe does not wait for it.
+// probeSlowSources adds a request to a slow member with a data shard from time to time. The stripe does not wait for it.
 func (f *stripeFetch) probeSlowSources(now time.Duration) {
 	latencies := f.request.Latencies
 	for _, source := range f.sources[:min(len(f.sources), cluster.DataCount)] {

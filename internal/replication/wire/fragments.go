@@ -26,6 +26,8 @@ type FetchFragments struct {
 	Addresses  []FragmentAddress
 	// DiskRun applies to a request with one address. It needs version 5, and affects only the cost of the read.
 	DiskRun DiskRun
+	// PieceLength, unless 0, asks for the erasure.CutPiece of each fragment. Below version 5, the reply has the whole fragments.
+	PieceOffset, PieceLength uint32
 }
 
 // MaxDiskRunStripes bounds what a member reads ahead. It makes a run 3 MiB on each member,
@@ -62,6 +64,8 @@ func (m *FetchFragments) Code(c *codec.Codec) {
 	codec.LimitedSlice(c, &m.Addresses, maxFetchAddresses, (*FragmentAddress).Code)
 	if c.HasVersion(5) {
 		m.DiskRun.Code(c)
+		codec.Uint(c, &m.PieceOffset)
+		codec.Uint(c, &m.PieceLength)
 	}
 }
 

@@ -75,6 +75,7 @@ func (s *simulation) newProcess(name string) *process {
 	p.silentConnections, p.cachedRunIDs = map[*machine]silentConnection{}, map[cluster.NodeID]cluster.RunID{}
 	p.env.Load = new(overload.Tracker[cluster.NodeID])
 	p.stager = staging.NewStager(p.env)
+	p.stager.GetClusterVersion = func() wire.Version { return s.getClusterVersion(1) }
 	return p
 }
 
