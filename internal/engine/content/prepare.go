@@ -39,10 +39,9 @@ func (d *Draft) Prepare(ctx context.Context, shared *Version) (*Prepared, error)
 	if d.size <= erasure.InlineLimit && sharedBytes <= max(maxResentBytes, d.size/2) {
 		return d.prepareInlineFile(ctx)
 	}
-	sum, hasMD5 := d.prefixMD5.findSum(d.size)
-	if !hasMD5 {
-		sum, hasMD5 = findCopiedMD5(pieces, d.size)
-	}
+	// The rewrites below keep the content, but reset d.prefixMD5.
+	prefix := d.prefixMD5
+	copiedSum, isCopy := findCopiedMD5(pieces, d.size)
 	for _, found := range pieces {
 		if found.version != nil && found.version != shared {
 			if err := d.rewriteRange(ctx, found.start, found.end); err != nil {
@@ -57,8 +56,10 @@ func (d *Draft) Prepare(ctx context.Context, shared *Version) (*Prepared, error)
 		return d.prepareSmallRanges(ctx)
 	}
 	prepared, err := d.prepareRanges(ctx)
-	if err == nil && hasMD5 {
-		prepared.setMD5(sum)
+	if err == nil && prefix.hasSum(d.size) {
+		prepared.setMD5(prefix.getSum())
+	} else if err == nil && isCopy {
+		prepared.setMD5(copiedSum)
 	}
 	return prepared, err
 }
