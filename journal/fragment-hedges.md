@@ -45,4 +45,9 @@ With the slow disk, the median read of 1 MiB through a mount was 5 ms, as withou
 
 A stripe needs the slowest of its six connections. On that link the content arrived at 51 to 63 Mbit/s, against 52 to 57 before, and at 300 Mbit/s with 2 ms at 260 against 170.
 Choosing the least busy six of ten connections for each stripe would fill the distant link, but ten disks would then read each run.
-A new process knows nothing, so its first stripes pay one hedge beside a slow member. The status does not use what clients have learned.
+A new process knows nothing, so its first stripes pay one hedge beside a slow member.
+
+## The status
+
+Clients report nothing: 30,000 of them would load the controllers, and a client's own bad link would accuse healthy members. Each node reports the disk time of its last 8 uncached reads instead.
+That excludes the wait in its queue, so an overload names no node. **A lossy link is still not named.**

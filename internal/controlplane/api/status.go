@@ -113,6 +113,8 @@ type NodeReport struct {
 	Losses []AllocationLosses `json:"losses,omitempty"`
 	// TimerDelay is the median lateness of the node's recent timers. It is 0 on a node that has not written recently.
 	TimerDelay time.Duration `json:"timer_delay,omitempty"`
+	// ReadTime is the mean disk time of the node's recent uncached reads of fragments, without their wait.
+	ReadTime time.Duration `json:"read_time,omitempty"`
 	// IsLowOnSpace means that the node refuses writes that add data.
 	IsLowOnSpace bool `json:"is_low_on_space,omitempty"`
 	// Probes covers some of the nodes with which this one shares a group.
@@ -190,7 +192,7 @@ type Status struct {
 	WorstDomain DomainCost `json:"worst_domain,omitzero"`
 	// DownNodes did not report.
 	DownNodes []string `json:"down_nodes,omitempty"`
-	// SlowNodes reported, or run their timers, far later than the others. One that is connected and did not report is in both lists.
+	// SlowNodes reported, run their timers or read their disks far later than the others. One that is connected and did not report is in both lists.
 	SlowNodes []string `json:"slow_nodes,omitempty"`
 	// MovingGroups counts the groups with a slot that is being copied to another node, or whose former member still has it.
 	MovingGroups int `json:"moving_groups"`

@@ -23,11 +23,12 @@ const (
 	findingFileLost        api.FindingKind = "file_lost"
 )
 
-// A node is slow if the latency of its report, which includes a sync, or the delay
-// of its timers exceeds both the minimum and slowFactor times the median of all nodes.
+// A node is slow if the latency of its report, which includes a sync, the delay of its timers,
+// or the time of its disk's reads exceeds both the minimum and slowFactor times the median of all nodes.
 const (
 	minSlowLatency    = 250 * time.Millisecond
 	minSlowTimerDelay = 50 * time.Millisecond
+	minSlowReadTime   = 100 * time.Millisecond
 	slowFactor        = 3
 )
 
@@ -35,6 +36,7 @@ func (b *statusBuilder) summarizeNodes(isConnected func(cluster.NodeID) bool) {
 	first := b.Evidence.First
 	slowLatency := max(minSlowLatency, slowFactor*first.getMedian(func(report TimedReport) time.Duration { return report.latency }))
 	slowTimerDelay := max(minSlowTimerDelay, slowFactor*first.getMedian(func(report TimedReport) time.Duration { return report.TimerDelay }))
+	slowReadTime := max(minSlowReadTime, slowFactor*first.getMedian(func(report TimedReport) time.Duration { return report.ReadTime }))
 	usableCount := 0
 	for id, node := range b.View.Nodes {
 		if node.State == cluster.NodeRemoved {
@@ -49,7 +51,7 @@ func (b *statusBuilder) summarizeNodes(isConnected func(cluster.NodeID) bool) {
 			}
 			continue
 		}
-		if report.latency > slowLatency || report.TimerDelay > slowTimerDelay {
+		if report.latency > slowLatency || report.TimerDelay > slowTimerDelay || report.ReadTime > slowReadTime {
 			b.addSlowNode(node)
 		}
 		b.addReportingNode(node, report.NodeReport)

@@ -222,6 +222,7 @@ type testNode struct {
 	mutex         sync.Mutex
 	report        api.GroupReport // for every group
 	unknownGroups []cluster.GroupID
+	readTime      time.Duration
 }
 
 func (c *testCluster) startNodes(count int) []*testNode {
@@ -266,7 +267,7 @@ func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
 func (n *testNode) buildReport(clusterMap *cluster.Map) (result api.NodeReport) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	result.UnknownGroups = n.unknownGroups
+	result.UnknownGroups, result.ReadTime = n.unknownGroups, n.readTime
 	for group := range maps.Values(clusterMap.Groups) {
 		report := n.report
 		report.Group, report.Epoch = group.ID, group.Epoch

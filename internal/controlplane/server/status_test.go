@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +28,19 @@ func TestStatusNeverOverstates(t *testing.T) {
 		nodes[3].setReport(api.GroupReport{})
 		c.waitUntilHealthy()
 	}
+
+	setReadTimes := func(nodes []*testNode, readTime time.Duration) {
+		for _, node := range nodes {
+			node.mutex.Lock()
+			node.readTime = readTime
+			node.mutex.Unlock()
+		}
+	}
+	setReadTimes(nodes[2:3], 300*time.Millisecond)
+	require.Contains(t, c.getStatus().SlowNodes, "node-2")
+	// A loaded test machine can make a node slow for other reasons, but not for good.
+	setReadTimes(nodes, 300*time.Millisecond)
+	waitUntil(t, func() bool { return len(c.getStatus().SlowNodes) == 0 })
 
 	// The node's heartbeats continue while its report blocks.
 	nodes[5].mutex.Lock()

@@ -61,7 +61,7 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 			report.Findings = append(report.Findings, s.describeUnknownGroups(report.UnknownGroups)...)
 			report.Findings = append(report.Findings, s.getUnprovenRollbacks().listFindings()...)
 			report.Findings = append(report.Findings, s.listDiskFindings(filesErr)...)
-			report.TimerDelay = s.timerDelays.getMedian(time.Now())
+			report.TimerDelay, report.ReadTime = s.timerDelays.getMedian(time.Now()), s.disk.store.GetReadTime()
 		} else {
 			report.Groups = s.verifyTargets(request)
 		}

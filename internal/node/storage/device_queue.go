@@ -61,6 +61,7 @@ type deviceQueue struct {
 	// unchargedTime is the busy time between the last completion and accountedAt.
 	unchargedTime time.Duration
 	accountedAt   time.Time
+	readTimes     readTimes
 }
 
 type queueClass struct {
@@ -171,6 +172,9 @@ func (q *deviceQueue) chargeOperation(priority kv.Priority) {
 	class := &q.classes[priority]
 	class.credit = min(max(class.credit-q.unchargedTime, -maxDebt), maxCredit)
 	q.usedTimes[priority] += q.unchargedTime
+	if priority == kv.PriorityForeground {
+		q.readTimes.addSample(q.unchargedTime, q.accountedAt)
+	}
 	q.unchargedTime = 0
 }
 
