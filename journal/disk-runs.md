@@ -32,4 +32,7 @@ Both columns have the store that keeps a blob's fragments together and turns off
 | 8 frames at once, which are neighbors on the disks (`TestColdFrameCostsEachMemberOneSeek`) | 14; 195 | 1.5; 56 |
 | 48 MiB, one open after another | | 7; 311 |
 
+Cached downloads of 64 MiB through S3 did not change with this entry and [the next](fragment-hedges.md): 3,136, 5,589 and 5,632 MiB/s before, and 5,163, 5,227 and 5,824 after.
+With three members down they rose from 4,181-4,629 to 4,779-5,141. A degraded stripe now decodes only its missing shards, and [rotation](rotation.md) needs fewer.
+
 One seek and the transfer would take 50 and 260 ms. The remaining five seeks are those of the other five members, which only a code across files could remove.

@@ -39,6 +39,8 @@ The changes were measured only together. A trace of each fragment's latency show
 - The transport marked healthy members as slow, because their pings waited in the same queue. Stripes then moved to new connections, which began with a handshake and slow start. Whole stripes now ignore that estimate.
 - Each stripe was requested by its own goroutine, and stripe 7 left before stripe 1. The download now sends them in order.
 
+On an idle machine, the mount still moved 1.08 to 1.09. The likely cause was its first range, which had no typical latency yet, and was hedged during the dial. That delay now follows the quorum reads, and one further run had 1.04.
+
 With the slow disk, the median read of 1 MiB through a mount was 5 ms, as without it. In virtual time, at most 5 of 100 reads wait for a slow member, and four timely probes restore it.
 
 ## What remains

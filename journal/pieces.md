@@ -26,3 +26,4 @@ A member of release 0.2.0 sends the whole fragment, and the reader cuts it with 
 
 Its cache has blocks of 256 KiB. Smaller blocks would cost memory for each and split each fetch. So the first short read of a block bypasses the cache, and the second fetches the block.
 A small working set then becomes cached after two misses for each block, and a large one moves only what is read. A blob's first block is always fetched whole, or most opens would gain a round.
+Random reads of 64 KiB through a mount on loopback went from 329, 594 and 619 each second to 693, 743 and 826.

@@ -20,9 +20,13 @@ Busy disks shrink it too, which costs them no seek, because [the run](disk-runs.
 
 - **Wrong guess: one stripe is a sufficient minimum.** A lone stripe measures the rate without the idle round trip after it, so the window never grew. One stream used 76% of 100 Mbit/s in virtual time; with a minimum of two, over 90%.
 - A target of 250 ms instead of 100 gave 52 to 76 Mbit/s against 51 to 63 on the emulated link, in eight runs each. That is within their spread, and each seek would pay for it.
+- With that minimum, the six seeks below took 0.74 to 1.24 s and downloaded 45 to 48 MiB. A stream now reads no further ahead than the window, or than it has read. On a fast link the window is the larger.
 - A download of a known length now starts with 8 stripes instead of 2, so 8 MiB take one round instead of two.
 
 ## Result
 
-The six seeks took 0.56 to 0.78 s and downloaded 30 MiB, before the minimum rose to two stripes. In virtual time, one and three streams of a file use over 90% of 10, 100 and 1,000 Mbit/s.
+The six seeks took 0.62 to 1.22 s and downloaded 38 MiB, in one run on a busy machine. In virtual time, one and three streams of a file use over 90% of 10, 100 and 1,000 Mbit/s.
 At 10 Mbit/s, a seek still waits up to 2.5 s for the two stripes in transit.
+
+Uploads have no such window. On 10 Mbit/s, a save of 20 kB took 0.16 s alone, and 0.6 to 1.5 s beside an upload of 24 MiB, which used 94% of the link.
+It has its own connections, so the likely cause is loss in the link's full queue. Leaving that queue short would need pacing below the size of a fragment.

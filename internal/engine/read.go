@@ -58,7 +58,11 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	_, areLocationsRecent := c.engine.locations.GetLocations(id)
 	options.Query.WithLocations = !areLocationsRecent
 	options.Query.IsScanBounded = options.Query.AtVersion
+	startedAt := c.engine.env.Clock.GetElapsed()
 	read, err := c.readQuorum(ctx, id, options)
+	if err == nil {
+		c.engine.latencies.RecordReadLatency(c.engine.env.Clock.GetElapsed() - startedAt)
+	}
 	for err == nil && read.Answer.ScanPosition != "" {
 		// The steps agree, because the files of a version never change.
 		options.Query.ScanPosition = read.Answer.ScanPosition

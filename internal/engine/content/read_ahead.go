@@ -60,7 +60,8 @@ func (r *ReadAhead) RecordRead(version *Version, offset, length int64) {
 	if s.sequentialBytes < minSequentialBytes || source.Cache.isFullOfReadAhead() {
 		return
 	}
-	distance := min(readAheadFactor*s.sequentialBytes, maxReadAhead)
+	// On a slow link, a stream wastes no more than it has read.
+	distance := min(readAheadFactor*s.sequentialBytes, max(s.sequentialBytes, source.Window.GetSize()), maxReadAhead)
 	if !source.Cache.HasSpaceForReadAhead() {
 		distance = erasure.StripeSize
 	}

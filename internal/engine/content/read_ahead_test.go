@@ -66,12 +66,12 @@ func TestSeekEndsTheReadAhead(t *testing.T) {
 		const readSize, seekCount = 2 << 20, 6
 		f := openLinkedFile(t, 1<<30, 100e6, 40*time.Millisecond)
 		for index := range int64(seekCount) {
-			require.Less(t, f.readRanges(readSize, index*100<<20), f.getTransferTime(readSize+4*erasure.StripeSize)+2*f.roundTrip)
+			require.Less(t, f.readRanges(readSize, index*100<<20), f.getTransferTime(readSize+2*erasure.StripeSize)+4*f.roundTrip)
 		}
 		time.Sleep(time.Minute)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		require.Less(t, f.byteCount, int64(seekCount*(readSize+4*erasure.StripeSize)))
+		require.Less(t, f.byteCount, int64(seekCount*(readSize+2*erasure.StripeSize)))
 	})
 }
 

@@ -188,3 +188,14 @@ func TestHeadersAreOnAllMembersOnlyFromClusterVersion5(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstRangeOfADistantClientIsNotHedged(t *testing.T) {
+	runWithFile(t, 1, func(t *testing.T, f *storedFile) {
+		const roundTrip = 40 * time.Millisecond
+		f.latencies.RecordReadLatency(roundTrip)
+		f.modifyNodes(cluster.MemberCount, func(n *fakeNode) { n.serviceTime = 7 * roundTrip })
+		f.readRange(0, erasure.ShardSize)
+		_, totalCount := f.takeFetchCounts()
+		require.Equal(t, 1, totalCount)
+	})
+}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -37,6 +38,16 @@ func (w *Window) HasCapacity() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.pendingBytes < w.size || w.pendingBytes <= erasure.StripeSize
+}
+
+// GetSize returns the bytes that cost a later seek no more than targetQueueDelay.
+func (w *Window) GetSize() int64 {
+	if w == nil {
+		return math.MaxInt64
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.size
 }
 
 // BeginFetch counts size bytes as in transit from the elapsed time now until EndFetch.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -31,6 +32,7 @@ type MemberLatencies struct {
 	members map[cluster.NodeID]memberLatency
 	// typicalLatency is the moving average of the stripes' medians, or 0 before the first.
 	typicalLatency time.Duration
+	readLatency    atomic.Int64
 }
 
 type memberLatency struct {
@@ -108,6 +110,20 @@ func (l *MemberLatencies) addMedian(median time.Duration) {
 		l.typicalLatency = median
 	}
 	l.typicalLatency += (median - l.typicalLatency) / 4
+}
+
+// RecordReadLatency takes that of a quorum read. The least one stands in for the typical latency until a fragment has arrived.
+func (l *MemberLatencies) RecordReadLatency(latency time.Duration) {
+	if stored := l.readLatency.Load(); stored == 0 || int64(latency) < stored {
+		l.readLatency.Store(int64(latency))
+	}
+}
+
+func (l *MemberLatencies) getReadLatency() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return time.Duration(l.readLatency.Load())
 }
 
 func (l *MemberLatencies) getTypicalLatency() time.Duration {

@@ -18,6 +18,8 @@ const (
 	minLateMargin = 10 * time.Millisecond
 	// firstStallDelay applies to a whole stripe before the process knows a typical latency. It outlasts a distant dial and slow start.
 	firstStallDelay = time.Second
+	// firstRoundCount quorum reads take as long as the first range of a process, with its dial and slow start.
+	firstRoundCount = 8
 	// maxStallDelay leaves the further members half of stallTimeout.
 	maxStallDelay = stallTimeout / 2
 )
@@ -90,6 +92,8 @@ func (f *stripeFetch) hedgeIfStalled(now time.Duration) {
 		delay = max(delay, lateFactor*typical)
 	} else if f.request.Needed == 0 && f.present == 0 {
 		delay = max(delay, firstStallDelay)
+	} else {
+		delay = max(delay, firstRoundCount*f.request.Latencies.getReadLatency())
 	}
 	for _, source := range f.sources {
 		if !f.isAwaited(source) {
@@ -134,8 +138,14 @@ func (f *stripeFetch) recordLatencies(now time.Duration) {
 	if latencies == nil || count == 0 {
 		return
 	}
-	latencies.addMedian(median)
+	defer latencies.addMedian(median)
 	if count < minComparedCount {
+		// A range has no median. The typical latency is too uncertain to make a member slow, but may end that.
+		for _, source := range f.sources {
+			if source.hasDelivered && latencies.getLag(source.Node, now) > 0 {
+				latencies.addSample(source.Node, source.latency, latencies.getTypicalLatency(), now)
+			}
+		}
 		return
 	}
 	f.median, f.hasMedian = median, true
