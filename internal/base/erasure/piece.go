@@ -23,7 +23,8 @@ type PieceAddress struct {
 func (a PieceAddress) computeChecksum(data []byte, stripeChecksum uint64) uint64 {
 	var buffer [64]byte
 	input := a.Blob.AppendKey(buffer[:0])
-	for _, field := range [...]uint64{xxh3.Hash(data), stripeChecksum, uint64(a.Stripe), uint64(a.Slot), uint64(a.ShardSize), uint64(a.Offset)} {
+	fields := [...]uint64{xxh3.Hash(data), stripeChecksum, uint64(a.Stripe), uint64(a.Slot), uint64(a.ShardSize), uint64(a.Offset)}
+	for _, field := range fields {
 		input = binary.LittleEndian.AppendUint64(input, field)
 	}
 	return xxh3.Hash(input)

@@ -192,7 +192,8 @@ type Status struct {
 	WorstDomain DomainCost `json:"worst_domain,omitzero"`
 	// DownNodes did not report.
 	DownNodes []string `json:"down_nodes,omitempty"`
-	// SlowNodes reported, run their timers or read their disks far later than the others. One that is connected and did not report is in both lists.
+	// SlowNodes reported, run their timers or read their disks far later than the others.
+	// One that is connected and did not report is in both lists.
 	SlowNodes []string `json:"slow_nodes,omitempty"`
 	// MovingGroups counts the groups with a slot that is being copied to another node, or whose former member still has it.
 	MovingGroups int `json:"moving_groups"`

@@ -40,7 +40,9 @@ type readStream struct {
 // selectStream returns the stream that a read at offset continues, or a new one.
 func (r *ReadAhead) selectStream(offset int64) *readStream {
 	selected := readStream{startOffset: offset, nextOffset: offset, requestedEnd: offset}
-	index := slices.IndexFunc(r.streams, func(s readStream) bool { return max(offset-s.nextOffset, s.nextOffset-offset) <= maxReorderDistance })
+	index := slices.IndexFunc(r.streams, func(s readStream) bool {
+		return max(offset-s.nextOffset, s.nextOffset-offset) <= maxReorderDistance
+	})
 	if index >= 0 {
 		selected = r.streams[index]
 	} else if index = min(len(r.streams), maxStreamCount-1); index == len(r.streams) {

@@ -52,7 +52,8 @@ func TestBurstOfStalledDownloadsHoldsUnderOneMiBForEach(t *testing.T) {
 		require.NoError(t, err)
 		heldBytes := 0
 		for range downloadCount {
-			download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, DownloadOptions{})
+			extents := []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}
+			download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, extents, DownloadOptions{})
 			t.Cleanup(download.Close)
 			_, err := download.ReadSegment()
 			require.NoError(t, err)

@@ -193,7 +193,8 @@ func (g *fakeGroup) uploadBody(ctx context.Context, body io.Reader) (*StagedBody
 }
 
 func (g *fakeGroup) downloadExtents(extents ...history.Extent) (content []byte, err error) {
-	download := NewDownload(g.t.Context(), g.env, cluster.AllocationID{}, extents, DownloadOptions{MayStopEarly: true, Latencies: &g.latencies})
+	options := DownloadOptions{MayStopEarly: true, Latencies: &g.latencies}
+	download := NewDownload(g.t.Context(), g.env, cluster.AllocationID{}, extents, options)
 	defer download.Close()
 	for {
 		data, err := download.ReadSegment()
@@ -395,7 +396,8 @@ func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 		content := makeContent(stripeCount * erasure.StripeSize)
 		blob, err := g.uploadContent(content)
 		require.NoError(t, err)
-		download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}, DownloadOptions{})
+		extents := []history.Extent{{Blob: blob.Blobs[0], Length: blob.Size}}
+		download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, extents, DownloadOptions{})
 		defer download.Close()
 		for offset := 0; offset < len(content); {
 			data, err := download.ReadSegment()

@@ -11,9 +11,8 @@ import (
 // A member's lag is how much longer its fragment took than the median of the same stripe, as a multiple of that median.
 // A full link, a distant client and an overload of all members delay the median too, and so make no member lag.
 const (
-	// lagResolution is added to the median, so that the jitter of very quick replies is no lag.
-	lagResolution = 2 * time.Millisecond
-	maxLag        = 16
+	minJitter = 2 * time.Millisecond
+	maxLag    = 16
 	// From slowLag on, a whole stripe uses another member, which costs only a decoding.
 	slowLag = 1
 	// From slowRangeLag on, a range does too, which costs up to six fragments instead of one.
@@ -73,9 +72,10 @@ func (l *MemberLatencies) updateMember(node cluster.NodeID, update func(*memberL
 	l.members[node] = member
 }
 
-// addSample weighs the few samples of a slow member more, so that four timely probes end any lag.
-func (l *MemberLatencies) addSample(node cluster.NodeID, latency, median, now time.Duration) {
-	sample := min(float64(latency-median)/float64(median+lagResolution), maxLag)
+// addSample adds jitter to the median, so that the usual variation of quick replies is no lag.
+// It weighs the few samples of a slow member more, so that four timely probes end any lag.
+func (l *MemberLatencies) addSample(node cluster.NodeID, latency, median, jitter, now time.Duration) {
+	sample := min(float64(latency-median)/float64(median+max(jitter, minJitter)), maxLag)
 	l.updateMember(node, func(member *memberLatency) {
 		weight := 1.0 / 8
 		if now-member.sampledAt > lagLifetime {

@@ -143,7 +143,7 @@ func (f *stripeFetch) recordLatencies(now time.Duration) {
 		// A range has no median. The typical latency is too uncertain to make a member slow, but may end that.
 		for _, source := range f.sources {
 			if source.hasDelivered && latencies.getLag(source.Node, now) > 0 {
-				latencies.addSample(source.Node, source.latency, latencies.getTypicalLatency(), now)
+				f.addSample(source, latencies.getTypicalLatency(), now)
 			}
 		}
 		return
@@ -151,18 +151,23 @@ func (f *stripeFetch) recordLatencies(now time.Duration) {
 	f.median, f.hasMedian = median, true
 	for _, source := range f.sources {
 		if source.hasDelivered {
-			latencies.addSample(source.Node, source.latency, median, now)
+			f.addSample(source, median, now)
 		} else if source.isPending && now-source.askedAt >= f.getLateLatency(median) {
 			f.markOverdue(source)
 		}
 	}
 }
 
+// addSample takes a quarter of the hedge delay as the jitter, which is half the 95th percentile of a quorum read's replies.
+func (f *stripeFetch) addSample(source *fragmentSource, median, now time.Duration) {
+	f.request.Latencies.addSample(source.Node, source.latency, median, f.env.Transport.GetHedgeDelay()/4, now)
+}
+
 // recordReply follows each reply of source. A quick failure says nothing about its speed.
 func (f *stripeFetch) recordReply(source *fragmentSource, isDelivered bool, now time.Duration) {
 	source.hasDelivered, source.latency = isDelivered, now-source.askedAt
 	if f.hasMedian && (isDelivered || source.latency >= f.getLateLatency(f.median)) {
-		f.request.Latencies.addSample(source.Node, source.latency, f.median, now)
+		f.addSample(source, f.median, now)
 	}
 	if source.isOverdue {
 		source.isOverdue = false
