@@ -34,6 +34,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [old-disks](old-disks.md) | A restarted member's lack of a batch is no evidence | Current |
 | [pruning](pruning.md) | A prune needs a deletion, or 8 fragments of the successor | Current |
 | [rename-log](rename-log.md) | A prune follows a log of renames to the successor, and overwrites record nothing | Current |
+| [state-transfer](state-transfer.md) | A state transfer continues at any witness, and ends in bounded steps | Current |
 | [snapshots](snapshots.md) | A snapshot is a pin that prunes respect, and its deletion waits for the retention | Current |
 | [data-allocations](data-allocations.md) | A large allocation stores content in other groups | Current |
 | [wide-batches](wide-batches.md) | Each member gets two fragments of a small file, so eight accepts decide | Superseded in part by [one-round-on-seven.md](one-round-on-seven.md), for small batches |

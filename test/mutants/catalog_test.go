@@ -152,7 +152,7 @@ var _ = registerMutants([]mutant{
 	},
 	{
 		"state-transfer-drops-promise", simulatorTest, []edit{
-			{"replication/replica/state_transfer.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"},
+			{"replication/replica/reconciliation.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"},
 		},
 	},
 	{

@@ -33,9 +33,6 @@ var _ = registerMutants([]mutant{
 	{"foreign-store-is-set-aside", "internal/node/server.TestStoreOfAnotherNodeIsRefused", []edit{
 		{dataDirectoryFile, "ids != nil &&", "false &&"},
 	}},
-	{"page-without-witness", "internal/node/repair.TestStateTransferWithWrongContentIsRefused", []edit{
-		{stateTransferInstallFile, "!holders.isConfirmed(digest)", "false"},
-	}},
 	{"witness-does-not-advance", "internal/node/repair.TestStateTransferOfABusyAllocationIsConfirmed", []edit{
 		{"node/catchup/state_transfer_witness.go", "transfer.AdvanceTo(request.Version, r.Store)",
 			"transfer.State.Head.Version == request.Version"},

@@ -36,7 +36,7 @@ var _ = registerMutants([]mutant{
 			for _, later := range r.tail { for _, blob := range later.batch.InlineBlobs { t.deleteKey(r.makeExtraKey(blob.ID)) } }`},
 	}},
 	{"extra-outlives-state-transfer", extraFragmentsTest, []edit{
-		{"replication/replica/state_transfer.go", "erasure.IsExtraSlot(address.Slot)", "erasure.IsExtraSlot(0)"},
+		{"replication/replica/reconciliation.go", "erasure.IsExtraSlot(address.Slot)", "erasure.IsExtraSlot(0)"},
 	}},
 	{"handover-omits-extras", simulatorTest, []edit{{installFile, "fragments[r.makeExtraAddress(blob)]", "nil"}}},
 	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{{baseBoundFile, "accepted[MaxOldDiskCount]", "accepted[1]"}}},

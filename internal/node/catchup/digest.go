@@ -59,11 +59,17 @@ func (h DigestHolders) isConfirmed(digest uint64) bool {
 // PollDigests sends a request that FetchDigestReply answers.
 // It calls done once sufficientCount peers agree, or all have answered or timed out.
 func (r *Replicator) PollDigests(peers []cluster.SlotHolder, request wire.Request, sufficientCount int, done func(DigestHolders)) {
+	r.pollEachPeer(peers, func(cluster.NodeID) wire.Request { return request }, sufficientCount, done)
+}
+
+func (r *Replicator) pollEachPeer(
+	peers []cluster.SlotHolder, makeRequest func(cluster.NodeID) wire.Request, sufficientCount int, done func(DigestHolders),
+) {
 	var mutex sync.Mutex
 	holders := DigestHolders{}
 	pendingCount := len(peers)
 	for _, peer := range peers {
-		reply := &wire.FetchDigestReply{}
+		request, reply := makeRequest(peer.Node), &wire.FetchDigestReply{}
 		r.Environment.Transport.Call(peer.Node, wire.ClassRepair, request, reply, r.AddTimeout(host.BackgroundPeerTimeout, func(err error) {
 			mutex.Lock()
 			if pendingCount > 0 && err == nil && reply.Status == wire.StatusOK {

@@ -6,7 +6,9 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/scheduler"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -16,6 +18,9 @@ const (
 	// An open state transfer pins old index data, so their number and idle time are bounded.
 	maxOpenStateTransfers    = 256
 	stateTransferIdleTimeout = 10 * time.Second
+	// A large one is costly to begin again, so it outlasts a restart of its receiver.
+	idleTimeoutPerFile          = 100 * time.Microsecond
+	maxStateTransferIdleTimeout = 10 * time.Minute
 )
 
 // stateTransferSource holds the state transfers that peers are reading.
@@ -26,7 +31,8 @@ type stateTransferSource struct {
 
 type openStateTransfer struct {
 	*replica.StateTransfer
-	idleTimer wire.Timer
+	idleTimer   wire.Timer
+	idleTimeout time.Duration
 }
 
 // ServeFetchStateTransfer answers a peer.
@@ -58,8 +64,15 @@ func (r *Replicator) openStateTransfer(allocation cluster.AllocationID, id clust
 	var transfer *replica.StateTransfer
 	r.Replicas.WithReplica(allocation, func(replica *replica.Replica) { transfer = replica.OpenStateTransfer() })
 	if transfer != nil {
-		r.transfers.addStateTransfer(r.Environment.Clock, id, transfer)
+		r.transfers.addStateTransfer(r.Environment.Clock, id, transfer, r.getIdleTimeout(&transfer.State))
 	}
+}
+
+func (r *Replicator) getIdleTimeout(state *history.State) time.Duration {
+	if r.Store.GetSpaceLevel() != kv.SpaceAvailable {
+		return stateTransferIdleTimeout
+	}
+	return min(stateTransferIdleTimeout+time.Duration(state.FileCount)*idleTimeoutPerFile, maxStateTransferIdleTimeout)
 }
 
 // IsLastPage reports whether the page is not full, and so ends its transfer.
@@ -78,18 +91,20 @@ func (s *stateTransferSource) hasStateTransfer(id cluster.UniqueID) bool {
 }
 
 // addStateTransfer closes state transfer instead if too many are open, or one has id.
-func (s *stateTransferSource) addStateTransfer(clock wire.Clock, id cluster.UniqueID, transfer *replica.StateTransfer) {
+func (s *stateTransferSource) addStateTransfer(
+	clock wire.Clock, id cluster.UniqueID, transfer *replica.StateTransfer, timeout time.Duration,
+) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.open) >= maxOpenStateTransfers || s.open[id] != nil {
 		transfer.Close()
 		return
 	}
-	s.open[id] = &openStateTransfer{transfer, clock.AfterFunc(stateTransferIdleTimeout, func() {
+	s.open[id] = &openStateTransfer{transfer, clock.AfterFunc(timeout, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.closeStateTransfer(id)
-	})}
+	}), timeout}
 }
 
 // readPage refuses unless prepare returns true. Only a page that is read postpones the idle timeout.
@@ -102,7 +117,7 @@ func (s *stateTransferSource) readPage(
 	if transfer == nil || !prepare(transfer.StateTransfer) {
 		return &wire.FetchStateTransferReply{Status: wire.StatusNotReady}
 	}
-	transfer.idleTimer.Reset(stateTransferIdleTimeout)
+	transfer.idleTimer.Reset(transfer.idleTimeout)
 	reply := &wire.FetchStateTransferReply{Transfer: id, State: transfer.State, Page: transfer.ReadPage(after, stateTransferPageBytes)}
 	if IsLastPage(reply) {
 		s.closeStateTransfer(id)

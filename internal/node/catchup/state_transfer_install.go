@@ -20,6 +20,12 @@ const (
 	noSpacePauseFactor = 4
 )
 
+// The throttle charges keyCost for each key of a page and each written one, and reconciliationStepCost for the reads of a step.
+const (
+	keyCost                = scheduler.ReadCost / 2
+	reconciliationStepCost = 2 * time.Millisecond
+)
+
 // freedSpaceTimeout is for how long the last records of a deleted allocation wait for the space of its fragments.
 // They then use the reserve, because its other keys are deleted only after the state transfer.
 const freedSpaceTimeout = 30 * time.Second
@@ -68,7 +74,7 @@ func (r *Replicator) getStateTransferRequest(allocation cluster.AllocationID) (r
 	return request, isPending
 }
 
-// installation is one run: it asks one peer after another for a state transfer.
+// installation is one run: it continues an interrupted state transfer, or else asks one peer after another for a new one.
 type installation struct {
 	replicator *Replicator
 	allocation cluster.AllocationID
@@ -78,8 +84,6 @@ type installation struct {
 	refusedCount int
 	// transfer names the witnesses' state transfers. It stays the same for all peers that the run asks.
 	transfer cluster.UniqueID
-	// witnesses have confirmed each page of the present state transfer.
-	witnesses []cluster.SlotHolder
 	// isMeasured means that a state transfer's changes were found to fit.
 	isMeasured    bool
 	measuredBytes int64
@@ -100,7 +104,30 @@ func (r *Replicator) runInstallation(allocation cluster.AllocationID, done func(
 	if index := slices.IndexFunc(s.peers, func(peer cluster.SlotHolder) bool { return peer.Node == request.peer }); index > 0 {
 		s.peers[0], s.peers[index] = s.peers[index], s.peers[0]
 	}
-	s.askNextPeer()
+	var interrupted *replica.Installation
+	if len(s.peers) > 0 {
+		r.Replicas.WithReplica(allocation, func(locked *replica.Replica) { interrupted = locked.ResumeInstallation() })
+	}
+	switch {
+	case interrupted == nil:
+		s.askNextPeer()
+	case interrupted.Phase == replica.PhaseCopy:
+		s.resumeCopy(interrupted)
+	default:
+		s.reconcileReplica(interrupted)
+	}
+}
+
+// runPaced calls step once the throttle allows it.
+func (s *installation) runPaced(step func(isUrgent bool)) {
+	r := s.replicator
+	pending, _ := r.getStateTransferRequest(s.allocation)
+	if delay := r.Throttle.GetDelay(scheduler.RoleTarget); delay > 0 && !pending.isUrgent {
+		// Polling notices a request that has become urgent.
+		r.Environment.Clock.AfterFunc(min(delay, scheduler.TimerResolution), func() { s.runPaced(step) })
+	} else {
+		step(pending.isUrgent)
+	}
 }
 
 func (s *installation) askNextPeer() {
@@ -111,36 +138,29 @@ func (s *installation) askNextPeer() {
 	}
 }
 
-// fetchPage installs the page that request names, and then the following ones. After a
-// failure the replica stays incomplete, and the next peer begins again.
-// Restarting is costly, so the calls have the transport's long timeout.
+// fetchPage asks peers[0] for the first page, or for the next one to measure.
 func (s *installation) fetchPage(request *wire.FetchStateTransfer) {
-	r := s.replicator
-	pending, _ := r.getStateTransferRequest(s.allocation)
-	if delay := r.Throttle.GetDelay(scheduler.RoleTarget); delay > 0 && !pending.isUrgent {
-		// Polling notices a request that has become urgent.
-		r.Environment.Clock.AfterFunc(min(delay, scheduler.TimerResolution), func() { s.fetchPage(request) })
-		return
-	}
-	r.Throttle.RecordCost(scheduler.RoleTarget, 4*scheduler.MessageCost)
-	request.IsUrgent = pending.isUrgent
-	reply := &wire.FetchStateTransferReply{}
-	r.Environment.Transport.Call(s.peers[0].Node, wire.ClassRepair, request, reply, func(err error) {
-		switch err = wire.GetReplyError(reply.Status, err); {
-		case err != nil:
-			s.skipPeer(err)
-		case !s.isMeasured && !reply.State.Deleted:
-			s.measurePage(reply, request.After)
-		case request.Transfer.IsZero():
-			s.confirmFirstPage(reply)
-		default:
-			s.confirmPage(reply, request.After)
-		}
+	s.runPaced(func(isUrgent bool) {
+		request.IsUrgent = isUrgent
+		s.callSource(s.peers[0].Node, request, func(reply *wire.FetchStateTransferReply, err error) {
+			switch {
+			case err != nil:
+				s.skipPeer(err)
+			case !s.isMeasured && !reply.State.Deleted:
+				s.measurePage(reply, request.After)
+			default:
+				s.confirmState(reply)
+			}
+		})
 	})
 }
 
-func (s *installation) fetchNextPage(reply *wire.FetchStateTransferReply) {
-	s.fetchPage(&wire.FetchStateTransfer{Allocation: s.allocation, Transfer: reply.Transfer, After: reply.Page[len(reply.Page)-1].Key})
+func (s *installation) callSource(peer cluster.NodeID, request *wire.FetchStateTransfer, done func(*wire.FetchStateTransferReply, error)) {
+	r, reply := s.replicator, &wire.FetchStateTransferReply{}
+	r.Throttle.RecordCost(scheduler.RoleTarget, 4*scheduler.MessageCost)
+	r.Environment.Transport.Call(peer, wire.ClassRepair, request, reply, func(err error) {
+		done(reply, wire.GetReplyError(reply.Status, err))
+	})
 }
 
 // measurePage is a step of a transfer that stores nothing. If all pages fit, the real one follows.
@@ -152,7 +172,8 @@ func (s *installation) measurePage(reply *wire.FetchStateTransferReply, after []
 	}
 	page, view := makeStateTransferPage(reply, after), r.Store.NewSnapshot()
 	// The budget allows for two copies of each byte. Deletions come in small writes, between which the store frees the log's copy.
-	s.measuredBytes += page.CountChangedBytes(view) + page.CountDeletedBytes(view, s.allocation)/2
+	changedBytes, deletedBytes := page.MeasureDifferences(view, s.allocation)
+	s.measuredBytes += changedBytes + deletedBytes/2
 	view.Close()
 	switch {
 	case s.measuredBytes > r.Store.GetMetadataBudget():
@@ -161,7 +182,7 @@ func (s *installation) measurePage(reply *wire.FetchStateTransferReply, after []
 		s.isMeasured = true
 		s.askNextPeer()
 	default:
-		s.fetchNextPage(reply)
+		s.fetchPage(&wire.FetchStateTransfer{Allocation: s.allocation, Transfer: reply.Transfer, After: reply.Page[len(reply.Page)-1].Key})
 	}
 }
 
@@ -169,52 +190,39 @@ func makeStateTransferPage(reply *wire.FetchStateTransferReply, after []byte) *r
 	return &replica.StateTransferPage{After: after, Entries: reply.Page, IsLast: IsLastPage(reply)}
 }
 
-// confirmFirstPage keeps the state of a diverged member from spreading.
-func (s *installation) confirmFirstPage(reply *wire.FetchStateTransferReply) {
-	request := &wire.FetchDigest{Allocation: s.allocation, Version: reply.State.Head.Version}
+// confirmState keeps the state of a diverged member from spreading.
+func (s *installation) confirmState(firstPage *wire.FetchStateTransferReply) {
+	request := &wire.FetchDigest{Allocation: s.allocation, Version: firstPage.State.Head.Version}
 	s.replicator.PollDigests(s.replicator.ListPeers(s.group), request, peerMajority, func(holders DigestHolders) {
-		if !holders.isConfirmed(reply.State.Digest) {
+		if holders.isConfirmed(firstPage.State.Digest) {
+			s.beginCopy(firstPage)
+		} else {
 			s.skipPeer(errStateTransferUnconfirmed)
-			return
 		}
-		s.witnesses = slices.DeleteFunc(s.replicator.ListPeers(s.group), func(peer cluster.SlotHolder) bool { return peer == s.peers[0] })
-		s.confirmPage(reply, nil)
 	})
 }
 
-// confirmPage stores the page that follows the key after if the witnesses have the same. The source counts as one holder.
-func (s *installation) confirmPage(reply *wire.FetchStateTransferReply, after []byte) {
-	request := &wire.FetchPageDigest{Allocation: s.allocation, Transfer: s.transfer, Version: reply.State.Head.Version, After: after}
-	digest := ComputePageDigest(reply)
-	s.replicator.PollDigests(s.witnesses, request, peerMajority-1, func(holders DigestHolders) {
-		holders[digest] |= 1 << s.peers[0].Slot
-		if len(holders) > 1 {
-			s.replicator.Logger.Error("members have different content at one version", "allocation", s.allocation, "version", request.Version,
-				"source", s.peers[0].Node, "agreeing_count", holders[digest].Count())
-		}
-		if !holders.isConfirmed(digest) {
-			s.skipPeer(errPageUnconfirmed)
+// reconcileReplica takes the steps that follow the last page. They need no peer.
+func (s *installation) reconcileReplica(steps *replica.Installation) {
+	r := s.replicator
+	if steps.Phase == replica.PhaseCheck {
+		if err := steps.CheckCompleteness(r.Store, s.allocation); err != nil {
+			r.Replicas.RewriteReplica(s.allocation, steps.Abandon)
+			s.skipPeer(err)
 			return
 		}
-		s.witnesses = slices.DeleteFunc(s.witnesses, func(peer cluster.SlotHolder) bool { return !holders[digest].Has(peer.Slot) })
-		s.storePage(reply, after)
-	})
-}
-
-func (s *installation) storePage(reply *wire.FetchStateTransferReply, after []byte) {
-	r, err := s.replicator, errStateTransferRefused
-	r.Throttle.RecordCost(scheduler.RoleTarget, GetPageCost(reply))
-	r.Replicas.RewriteReplica(s.allocation, func(replica *replica.Replica) { err = s.installPage(replica, reply, after) })
-	switch {
-	case errors.Is(err, errSpaceNotFreed):
-		r.Environment.Clock.AfterFunc(noSpaceRetryDelay, s.askNextPeer)
-	case err != nil:
-		s.skipPeer(err)
-	case IsLastPage(reply):
-		s.finish(true)
-	default:
-		s.fetchNextPage(reply)
 	}
+	writtenCount, isInstalled, err := 0, false, replica.ErrInstallationEnded
+	r.Replicas.RewriteReplica(s.allocation, func(locked *replica.Replica) {
+		writtenCount, err = steps.Reconcile(locked)
+		isInstalled = err == nil && !locked.GetHeader().Installing
+	})
+	if err != nil || isInstalled {
+		s.finish(isInstalled)
+		return
+	}
+	r.Throttle.RecordCost(scheduler.RoleTarget, reconciliationStepCost+time.Duration(writtenCount)*keyCost)
+	r.Environment.Clock.AfterFunc(0, func() { s.runPaced(func(bool) { s.reconcileReplica(steps) }) })
 }
 
 func (s *installation) skipPeer(cause error) {
@@ -235,27 +243,7 @@ func (s *installation) skipPeer(cause error) {
 
 // GetPageCost returns what the throttle charges for reading or storing the page.
 func GetPageCost(reply *wire.FetchStateTransferReply) time.Duration {
-	return time.Duration(len(reply.Page)) * scheduler.ReadCost / 2
-}
-
-func (s *installation) installPage(replica *replica.Replica, reply *wire.FetchStateTransferReply, after []byte) error {
-	page := makeStateTransferPage(reply, after)
-	spaceErr := replica.CheckPageFits(&reply.State, page)
-	if spaceErr != nil && !reply.State.Deleted {
-		return spaceErr
-	}
-	if after == nil && !replica.BeginStateTransfer(reply.State) {
-		return errStateTransferRefused
-	}
-	if spaceErr != nil && s.replicator.Environment.Clock.GetElapsed()-s.startedAt < freedSpaceTimeout {
-		replica.FreeDeletedContent()
-		return errSpaceNotFreed
-	}
-	err := replica.InstallStateTransferPage(page)
-	if err == nil && IsLastPage(reply) {
-		return replica.FinishStateTransfer()
-	}
-	return err
+	return time.Duration(len(reply.Page)) * keyCost
 }
 
 // finish retries while the replica is incomplete, because it answers nothing until then.

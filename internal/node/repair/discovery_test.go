@@ -182,7 +182,7 @@ func TestStateTransferReplacesPrunedHistory(t *testing.T) {
 	require.Equal(t, "new", client.Get("overwritten"))
 }
 
-func TestInterruptedStateTransferBeginsAgain(t *testing.T) {
+func TestInterruptedStateTransferEnds(t *testing.T) {
 	c, client := startCluster(t)
 	pruneWithoutNode(c, client)
 	c.RestartNodes(10)

@@ -156,7 +156,7 @@ func (r *Repairer) ObserveReplica(allocation cluster.AllocationID, summary *inve
 	now := r.Environment.Clock.GetElapsed()
 	previous := r.Inventory.UpdateEntry(allocation, summary, now)
 	if summary.Committed.Version == 0 && previous.Version > 0 {
-		// The replica is erased, or installs a state transfer, which FinishStateTransfer checks.
+		// The replica is erased, or installs a state transfer, whose end checks it.
 		r.RecordCompleteness(allocation, true)
 	}
 	if summary.HasTail && !previous.HasTail {

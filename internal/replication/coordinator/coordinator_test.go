@@ -382,10 +382,10 @@ func TestStateTransferReplacesStateAndKeepsPromise(t *testing.T) {
 	require.True(t, target.replica.BeginStateTransfer(transfer.State))
 	var after []byte
 	for entries := transfer.ReadPage(after, 1); len(entries) > 0; entries = transfer.ReadPage(after, 1) {
-		require.NoError(t, target.replica.InstallStateTransferPage(&replica.StateTransferPage{After: after, Entries: entries}))
+		storePage(t, target.replica, &replica.StateTransferPage{After: after, Entries: entries})
 		after = entries[0].Key
 	}
-	require.NoError(t, target.replica.InstallStateTransferPage(&replica.StateTransferPage{After: after, IsLast: true}))
+	storePage(t, target.replica, &replica.StateTransferPage{After: after, IsLast: true})
 	require.NoError(t, target.replica.FinishStateTransfer())
 
 	require.Equal(t, promised, target.replica.GetHeader().Promised)

@@ -210,7 +210,7 @@ func TestExtraFragmentsDoNotOutliveTheCommit(t *testing.T) {
 	defer transfer.Close()
 	require.True(t, straggler.replica.BeginStateTransfer(transfer.State))
 	page := &replica.StateTransferPage{Entries: transfer.ReadPage(nil, 1<<20), IsLast: true}
-	require.NoError(t, straggler.replica.InstallStateTransferPage(page))
+	storePage(t, straggler.replica, page)
 	require.NoError(t, straggler.replica.FinishStateTransfer())
 	require.Zero(t, straggler.countExtraFragments())
 	require.EqualValues(t, 1, straggler.replica.Inspect().MissingFragments, "only the fragment of the later write")

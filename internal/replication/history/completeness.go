@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
@@ -12,13 +11,14 @@ import (
 )
 
 // CheckCompleteness returns an error if reader lacks replicated keys that the committed state implies. It reads all keys
-// of the allocation. Nothing implies abort records, time steps, or the record of a small blob with one reference.
+// of the allocation, in bounded memory.
+// Nothing implies abort records, time steps, or the record of a small blob with one reference.
 func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state *State) error {
 	if state.Deleted {
 		return nil
 	}
-	keys := keyBuilder{allocation}
-	references, records := countReferences(reader, allocation), countRecords(reader, keys, state)
+	keys, sample := keyBuilder{allocation}, &blobSample{seed: state.Digest}
+	references, records := countReferences(reader, allocation, sample), countRecords(reader, keys, state)
 	expiredCount := int64(state.KeptFileCount + state.Snapshots.FileCount)
 	return cmp.Or(
 		checkCount("current files", references.fileCounts[ReferenceCurrent], state.FileCount),
@@ -33,7 +33,7 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 		checkCount("uploads", countKeys(reader, keys.makeUploadPrefix("")), state.UploadCount),
 		checkCount("bytes of parts", references.partBytes, state.UploadBytes),
 		checkCount("records of staged blobs", references.recordedCount, references.stagedCount),
-		checkCount("recorded references to shared blobs", countSharedReferences(reader, allocation), references.sharedCount),
+		checkCount("recorded references to shared blobs", countSharedReferences(reader, allocation, sample), sample.countRepetitions()),
 	)
 }
 
@@ -56,16 +56,13 @@ type referenceCounts struct {
 	partBytes  int64
 	// stagedCount counts the references to blobs that are too large to be inline, and recordedCount those of them with a record.
 	stagedCount, recordedCount int64
-	// sharedCount counts the references to each blob after its first.
-	sharedCount int64
 }
 
-func countReferences(reader kv.Reader, allocation cluster.AllocationID) (counts referenceCounts) {
-	var blobs []cluster.UniqueID
+func countReferences(reader kv.Reader, allocation cluster.AllocationID, sample *blobSample) (counts referenceCounts) {
 	for reference := range ScanReferences(reader, allocation, nil) {
 		counts.fileCounts[reference.Kind]++
 		for _, extent := range reference.Extents {
-			blobs = append(blobs, extent.Blob.ID)
+			sample.addReference(extent.Blob.ID)
 			if extent.Blob.Size > erasure.InlineLimit {
 				counts.stagedCount++
 				if reader.Get(keyBuilder{allocation}.makeBlobKey(extent.Blob.ID)) != nil {
@@ -77,21 +74,17 @@ func countReferences(reader kv.Reader, allocation cluster.AllocationID) (counts 
 			counts.partBytes += reference.Size
 		}
 	}
-	slices.SortFunc(blobs, cluster.UniqueID.Compare)
-	for index, blob := range blobs {
-		if index > 0 && blob == blobs[index-1] {
-			counts.sharedCount++
-		}
-	}
 	return counts
 }
 
-// countSharedReferences returns referenceCounts.sharedCount, as the blob records state it.
-func countSharedReferences(reader kv.Reader, allocation cluster.AllocationID) (sharedCount int64) {
-	for _, value := range kv.ScanPrefix(reader, kv.MakeKey(kv.SpaceBlob, allocation, 0)) {
-		var record blobRecord
-		decodeStored(value, &record)
-		sharedCount += int64(max(record.referenceCount, 1) - 1)
+// countSharedReferences returns sample.countRepetitions, as the blob records state it.
+func countSharedReferences(reader kv.Reader, allocation cluster.AllocationID, sample *blobSample) (sharedCount int64) {
+	for key, value := range kv.ScanPrefix(reader, kv.MakeKey(kv.SpaceBlob, allocation, 0)) {
+		if sample.hasBlob(cluster.ParseUniqueKey(key[kv.PrefixLength:])) {
+			var record blobRecord
+			decodeStored(value, &record)
+			sharedCount += int64(max(record.referenceCount, 1) - 1)
+		}
 	}
 	return sharedCount
 }

@@ -45,7 +45,7 @@ func (r *Replica) RequestReplacement(blob history.Blob, stripe uint32) bool {
 	if index, isListed := slices.BinarySearch(missing.DamagedStripes, stripe); isStored && !isListed {
 		missing.DamagedStripes = slices.Insert(missing.DamagedStripes, index, stripe)
 	}
-	fragmentCount := r.countAbsentFragments(t, blob) + uint32(len(missing.DamagedStripes))
+	fragmentCount := r.countAbsentFragments(t.getReader(), blob) + uint32(len(missing.DamagedStripes))
 	if fragmentCount == missing.FragmentCount || len(missing.DamagedStripes) > maxDamagedStripes {
 		t.release()
 		return false

@@ -124,13 +124,16 @@ func (r *Replica) updateMissing(t *transaction, missing MissingBlob, fragmentCou
 
 // recordMissing counts the absent and the damaged fragments of a committed blob.
 func (r *Replica) recordMissing(t *transaction, blob history.Blob) {
-	r.setMissing(t, blob, r.countAbsentFragments(t, blob)+uint32(len(r.loadMissing(t, blob.ID).DamagedStripes)))
+	r.setMissing(t, blob, r.countAbsentFragments(t.getReader(), blob)+uint32(len(r.loadMissing(t, blob.ID).DamagedStripes)))
 }
 
-func (r *Replica) countAbsentFragments(t *transaction, blob history.Blob) uint32 {
+func (r *Replica) countAbsentFragments(reader kv.Reader, blob history.Blob) uint32 {
 	stripeCount := erasure.CountStripes(blob.Size)
+	if stripeCount == 1 && reader.Get(r.makeFragmentKey(blob.ID, 0)) != nil {
+		return 0
+	}
 	absentCount := stripeCount
-	for key := range kv.ScanPrefix(t.getReader(), makeBlobKey(kv.SpaceFragment, r.allocation, blob.ID)) {
+	for key := range kv.ScanPrefix(reader, makeBlobKey(kv.SpaceFragment, r.allocation, blob.ID)) {
 		if _, address := ParseFragmentKey(key); address.Slot == r.header.Slot && address.Stripe < stripeCount {
 			absentCount--
 		}

@@ -14,6 +14,9 @@ const (
 	tagDivergence = 'd'
 )
 
+// maxInlineFileCount bounds the replica whose missing fragments a change of slot records under its lock.
+const maxInlineFileCount = 20_000
+
 func makeCollectionKey(allocation cluster.AllocationID, tag byte) []byte {
 	return append(kv.MakeKey(kv.SpaceCollection, allocation, 1), tag)
 }
@@ -55,15 +58,16 @@ func (r *Replica) changeSlot(slot cluster.Slot) {
 	t, wasInstalling := r.beginTransaction(), r.header.Installing
 	r.setEarlierSlots(t, (LoadEarlierSlots(r.store, r.allocation)|1<<r.header.Slot)&^(1<<slot))
 	r.dropTail(t)
-	// The records of missing fragments are incomplete until FinishStateTransfer, also after a crash.
+	r.deleteInstallationProgress(t)
+	// The records of missing fragments are incomplete until they are reconciled, also after a crash.
 	r.header = Header{Slot: slot, Promised: r.header.Promised, State: r.header.State, Installing: true}
 	r.isTruncated = false
 	r.writeTransaction(t)
 	for _, space := range []kv.Space{kv.SpaceMissing, kv.SpaceStaged} {
 		r.deleteKeys(space, func([]byte) bool { return true })
 	}
-	if !wasInstalling {
-		_ = r.FinishStateTransfer() // A truncated replica stays incomplete, and gets a state transfer.
+	if !wasInstalling && r.header.State.FileCount <= maxInlineFileCount {
+		_ = r.FinishStateTransfer() // A truncated or large replica stays incomplete, and gets a state transfer.
 	}
 }
 

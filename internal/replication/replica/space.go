@@ -64,7 +64,7 @@ func (r *Replica) CheckPageFits(state *history.State, page *StateTransferPage) e
 	if !IsBudgetLimited(r.store) {
 		return nil
 	}
-	byteCount := page.CountChangedBytes(r.store)
+	byteCount := page.countChangedBytes(r.store)
 	if r.GetCommitted().Version == 0 {
 		// An empty replica does not begin a state transfer whose current files alone exceed the budget.
 		const minFileBytes = 64

@@ -3,14 +3,11 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // bulkWriteLength bounds the mutations of one write when all of a replica's keys change.
@@ -109,7 +106,7 @@ func (s *StateTransfer) Close() { s.base.Close() }
 
 // BeginStateTransfer starts to replace the committed state with state. It returns
 // false if that is not needed or state is too old. The replica then answers
-// nothing until FinishStateTransfer, also across restarts, after which the node begins again.
+// nothing until an Installation has ended, also across restarts.
 func (r *Replica) BeginStateTransfer(state history.State) bool {
 	if r.header.Installing {
 		// The dropped tail may have been decided, up to the first state transfer's version.
@@ -127,9 +124,10 @@ func (r *Replica) BeginStateTransfer(state history.State) bool {
 func (r *Replica) beginInstallation(state history.State) {
 	t := r.beginTransaction()
 	r.dropTail(t)
+	r.deleteInstallationProgress(t)
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
 	r.machine, r.isTruncated, r.logCache = history.NewMachine(r.allocation), false, history.LogCache{}
-	// The records of missing blobs stay until FinishStateTransfer, because only they know the damaged fragments.
+	// The records of missing blobs stay until Installation.Reconcile, because only they know the damaged fragments.
 	r.writeTransaction(t)
 }
 
@@ -139,149 +137,6 @@ func (r *Replica) GetStateTransferHead() (history.Head, bool) {
 	return r.header.State.Head, r.header.Installing && r.header.State.Digest != 0
 }
 
-// StateTransferPage is a result of StateTransfer.ReadPage. It has all keys above After, up to its last entry, or to the end if IsLast.
-type StateTransferPage struct {
-	After   []byte
-	Entries []kv.Mutation
-	IsLast  bool
-}
-
-func (p *StateTransferPage) listChanges(reader kv.Reader) []kv.Mutation {
-	return slices.DeleteFunc(slices.Clone(p.Entries), func(entry kv.Mutation) bool { return bytes.Equal(reader.Get(entry.Key), entry.Value) })
-}
-
-// CountChangedBytes returns the size of the entries that reader lacks.
-func (p *StateTransferPage) CountChangedBytes(reader kv.Reader) (byteCount int64) {
-	for _, entry := range p.listChanges(reader) {
-		byteCount += int64(len(entry.Key) + len(entry.Value))
-	}
-	return byteCount
-}
-
-// CountDeletedBytes returns the size of the keys that reader has in the page's range, and the page lacks. The log stores each deletion.
-func (p *StateTransferPage) CountDeletedBytes(reader kv.Reader, allocation cluster.AllocationID) (byteCount int64) {
-	for lower, upper := range p.listRanges(allocation) {
-		for key := range kv.ScanRange(reader, lower, upper) {
-			if p.lacksKey(key) {
-				byteCount += int64(len(key))
-			}
-		}
-	}
-	return byteCount
-}
-
-// listRanges iterates over the bounds of the page's range in each space.
-func (p *StateTransferPage) listRanges(allocation cluster.AllocationID) iter.Seq2[[]byte, []byte] {
-	return func(yield func(lower, upper []byte) bool) {
-		for _, space := range kv.ReplicatedSpaces {
-			lower := kv.MakeKey(space, allocation, 0)
-			upper := kv.GetPrefixEnd(lower)
-			if bytes.Compare(p.After, lower) >= 0 {
-				lower = append(bytes.Clone(p.After), 0)
-			}
-			if !p.IsLast && bytes.Compare(p.Entries[len(p.Entries)-1].Key, upper) < 0 {
-				upper = p.Entries[len(p.Entries)-1].Key
-			}
-			if bytes.Compare(lower, upper) < 0 && !yield(lower, upper) {
-				return
-			}
-		}
-	}
-}
-
-func (p *StateTransferPage) lacksKey(key []byte) bool {
-	_, isFound := slices.BinarySearchFunc(p.Entries, key, func(entry kv.Mutation, key []byte) int { return bytes.Compare(entry.Key, key) })
-	return !isFound
-}
-
-// InstallStateTransferPage makes the keys in the page's range equal to it. It writes only the differences, which may fit on a full disk.
-func (r *Replica) InstallStateTransferPage(page *StateTransferPage) error {
-	if !r.header.Installing {
-		return fmt.Errorf("allocation %v: no state transfer is being installed", r.allocation)
-	}
-	for _, entry := range page.Entries {
-		if len(entry.Key) < kv.PrefixLength || len(entry.Value) == 0 ||
-			!slices.Contains(kv.ReplicatedSpaces, kv.Space(entry.Key[0])) || cluster.ParseAllocationKey(entry.Key[1:]) != r.allocation {
-			return fmt.Errorf("allocation %v: state transfer has the invalid entry %q", r.allocation, entry.Key)
-		}
-	}
-	for lower, upper := range page.listRanges(r.allocation) {
-		// CollectDeleted removes the other keys of a deleted allocation, after its fragments have freed space for that.
-		if !r.header.State.Deleted || kv.Space(lower[0]) == kv.SpaceHistory {
-			r.deleteKeyRange(lower, upper, page.lacksKey)
-		}
-	}
-	if changes := page.listChanges(r.store); len(changes) > 0 {
-		r.syncPosition = r.store.Write(changes)
-	}
-	return nil
-}
-
-// FinishStateTransfer records the missing fragments, deletes those that the skipped
-// history released, and lets the replica answer again. The promise is unchanged.
-// If the pages lacked keys, it changes nothing and returns an error.
-func (r *Replica) FinishStateTransfer() error {
-	if err := history.CheckCompleteness(r.store, r.allocation, &r.header.State); err != nil {
-		return fmt.Errorf("allocation %v: state transfer is incomplete: %w", r.allocation, err)
-	}
-	var named []history.Blob
-	isNamed, isSuperseded := map[cluster.UniqueID]bool{}, map[cluster.UniqueID]bool{}
-	for blob, isCurrent := range history.ScanBlobs(r.store, r.allocation) {
-		if !isNamed[blob.ID] && !r.header.State.Deleted {
-			isNamed[blob.ID], isSuperseded[blob.ID] = true, !isCurrent
-			named = append(named, blob)
-		}
-	}
-	r.deleteUnnamedFragments(isNamed)
-	damagedStripes := map[cluster.UniqueID][]uint32{}
-	for missing := range ScanMissingBlobs(r.store, r.allocation, cluster.UniqueID{}) {
-		if len(missing.DamagedStripes) > 0 {
-			damagedStripes[missing.ID] = missing.DamagedStripes
-		}
-	}
-	r.deleteKeys(kv.SpaceMissing, func([]byte) bool { return true })
-	for blobs := range slices.Chunk(named, bulkWriteLength) {
-		t := r.beginTransaction()
-		for _, blob := range blobs {
-			missing := MissingBlob{Blob: blob, Version: r.GetCommitted().Version, IsSuperseded: isSuperseded[blob.ID]}
-			missing.DamagedStripes = damagedStripes[blob.ID]
-			r.updateMissing(t, missing, r.countAbsentFragments(t, blob)+uint32(len(missing.DamagedStripes)))
-		}
-		r.writeTransaction(t)
-	}
-	r.header.Installing = false
-	r.writeTransaction(r.beginTransaction())
-	return nil
-}
-
-// FreeDeletedContent deletes the fragments before FinishStateTransfer would, if the state that is being installed is deleted.
-func (r *Replica) FreeDeletedContent() {
-	if r.header.Installing && r.header.State.Deleted {
-		r.deleteUnnamedFragments(nil)
-	}
-}
-
-// deleteUnnamedFragments keeps those of the state transfer's blobs, of staged blobs, and of batches that may yet be committed.
-func (r *Replica) deleteUnnamedFragments(isNamed map[cluster.UniqueID]bool) {
-	// An undone batch at a committed version is either named or in conflict. A later one may still be kept.
-	r.header.undone = slices.DeleteFunc(r.header.undone, func(u wire.UndoneBatch) bool { return u.Head.Version <= r.GetCommitted().Version })
-	isRetained := map[cluster.UniqueID]bool{}
-	for _, undone := range r.header.undone {
-		for _, blob := range undone.Blobs {
-			isRetained[blob] = true
-		}
-	}
-	r.deleteKeys(kv.SpaceStaged, func(key []byte) bool {
-		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
-		isRetained[blob] = true
-		return isNamed[blob]
-	})
-	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
-		_, address := ParseFragmentKey(key)
-		return (!isNamed[address.Blob] || erasure.IsExtraSlot(address.Slot)) && !isRetained[address.Blob]
-	})
-}
-
 // Erase deletes the replica, promise included. It is for a node that has left the slot.
 func (r *Replica) Erase() {
 	// A crash in between leaves an incomplete replica, which must not answer.
@@ -289,6 +144,7 @@ func (r *Replica) Erase() {
 	r.replies.clearLog()
 	t := r.beginTransaction()
 	r.setEarlierSlots(t, 0)
+	r.deleteInstallationProgress(t)
 	t.deleteKey(makeCollectionKey(r.allocation, tagDivergence))
 	r.writeTransaction(t)
 	for _, space := range slices.Concat(kv.ReplicatedSpaces, []kv.Space{kv.SpaceFragment, kv.SpaceMissing, kv.SpaceStaged, kv.SpaceReplica}) {

@@ -25,7 +25,7 @@ func (r *Replica) HasAllFragments() bool {
 		}
 		inline := makeBlobSet(entry.batch.InlineBlobs)
 		for _, blob := range entry.effects.Named {
-			if !inline.hasBlob(blob.ID) && r.countAbsentFragments(&transaction{store: r.store}, blob) > 0 {
+			if !inline.hasBlob(blob.ID) && r.countAbsentFragments(r.store, blob) > 0 {
 				return false
 			}
 		}
