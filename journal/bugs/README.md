@@ -479,4 +479,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [After a killed `put -r`, `--dry-run` omitted a directory that the repetition stores](dry-run-omitted-pending-directory.md)
 - Open: [`rsync -r` of a working copy into a new directory counts as a merge](copy-without-times-was-a-merge.md)
 - Open: [A re-elected leader reports running nodes as down](open-reelected-leader-reports-nodes-down.md)
-- Open: [A put failed with no reply from any member](open-first-read-without-replies.md)
+- [A read failed with no reply from any member](first-read-without-replies.md)

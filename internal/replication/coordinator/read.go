@@ -59,16 +59,18 @@ func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
 		done(nil, errNoContact)
 		return
 	}
-	c.startRead(options, now, 0, done)
+	c.startRead(options, now, now, 0, done)
 }
 
 func (c *Coordinator) hasDeadlinePassed(options *ReadOptions, now time.Duration) bool {
 	return options.Deadline != 0 && now >= ExtendDeadline(c.env, c.allocation.Group, options.Deadline)
 }
 
-func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
+func (c *Coordinator) startRead(
+	options ReadOptions, startedAt, now time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error),
+) {
 	r := &quorumRead{coordinator: c, options: options, startedAt: startedAt, done: done}
-	r.minEpoch = max(minEpoch, c.allocation.CreationEpoch)
+	r.minEpoch, r.timerSetAt = max(minEpoch, c.allocation.CreationEpoch), now
 	r.group = c.env.Directory.GetGroup(c.allocation.Group)
 	r.allowance = c.env.GetGroupLoad(r.group).GetAllowance()
 	r.interval = max(c.env.Transport.GetHedgeDelay(), r.getMinInterval())
@@ -133,6 +135,8 @@ type quorumRead struct {
 	fragments erasure.Fragments
 	timer     wire.Timer
 	interval  time.Duration
+	// timerSetAt precedes the start of interval.
+	timerSetAt time.Duration
 	// allowance is the silence that the load of the members explains, as of the last timer.
 	allowance time.Duration
 	// lastSentAt follows the start of the last first request to a member in this phase. contacted has those members.
@@ -311,7 +315,7 @@ func (r *quorumRead) restartOnNewerMap() {
 	if group := c.env.Directory.GetGroup(c.allocation.Group); group != nil && group.Epoch >= r.minEpoch &&
 		(r.group == nil || group.Epoch > r.group.Epoch) {
 		minEpoch := r.minEpoch
-		r.conclusion = func() { c.startRead(r.options, r.startedAt, minEpoch, r.done) }
+		r.conclusion = func() { c.startRead(r.options, r.startedAt, c.env.Clock.GetElapsed(), minEpoch, r.done) }
 	}
 }
 
@@ -365,6 +369,7 @@ func (r *quorumRead) gatherFragments() {
 
 func (r *quorumRead) handleTimer() {
 	r.mutex.Lock()
+	r.discountPause(r.coordinator.env.Clock.GetElapsed())
 	if r.conclusion == nil && r.phase != phaseFragments {
 		r.restartOnNewerMap()
 	}
