@@ -13,6 +13,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 const (
@@ -44,7 +45,7 @@ type appendState struct {
 // splitWrite identifies a request after which another mount's append could land inside one write.
 type splitWrite struct {
 	handle   *fileHandle
-	writer   process
+	writer   procfs.Process
 	threadID uint32
 	// callCount is thread.callCount at the request.
 	callCount uint64
@@ -80,7 +81,7 @@ func (f *fileSystem) mayHaveRemainder(h *fileHandle, in *fuse.WriteIn) (isPossib
 	if call.threadID != in.Pid || call.callCount != callCount || call.remainingBytes < size {
 		call = appendCall{threadID: in.Pid, callCount: callCount}
 		if mayBeFull {
-			call.remainingBytes = readWriteLength(in.Pid)
+			call.remainingBytes = procfs.ReadWriteLength(in.Pid)
 		}
 	}
 	if h.appendCall = (appendCall{}); call.remainingBytes >= size {
@@ -117,7 +118,7 @@ func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, isAppend bo
 
 // findSplitWrite returns nil if the edit of n certainly ends with a whole write, or is no append.
 // h and writer are those of saveFile. The caller holds the lock of n.
-func (f *fileSystem) findSplitWrite(n *node, h *fileHandle, writer *process) *splitWrite {
+func (f *fileSystem) findSplitWrite(n *node, h *fileHandle, writer *procfs.Process) *splitWrite {
 	if n.edit == nil || !n.edit.isAppend || n.edit.split == nil {
 		return nil
 	}
@@ -137,7 +138,7 @@ func (f *fileSystem) findSplitWrite(n *node, h *fileHandle, writer *process) *sp
 }
 
 // acquireLockBetweenWrites is node.acquireLock for a save, which must not publish a part of a write with O_APPEND.
-func (f *fileSystem) acquireLockBetweenWrites(ctx context.Context, n *node, h *fileHandle, writer *process) error {
+func (f *fileSystem) acquireLockBetweenWrites(ctx context.Context, n *node, h *fileHandle, writer *procfs.Process) error {
 	var awaited *splitWrite
 	for startedAt, awaitedSince := time.Now(), time.Now(); ; wait.Sleep(ctx, time.Millisecond) {
 		if err := n.acquireLock(ctx); err != nil {

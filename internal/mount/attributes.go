@@ -15,6 +15,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -271,7 +272,7 @@ func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attr
 }
 
 // changeAttributesLocally returns false if changes need a commit of their own. The caller holds both locks.
-func (n *node) changeAttributesLocally(sender process, changes attributeChanges) bool {
+func (n *node) changeAttributesLocally(sender procfs.Process, changes attributeChanges) bool {
 	switch e := n.edit; {
 	case e != nil:
 		maps.Copy(e.attributes, changes)
@@ -280,7 +281,7 @@ func (n *node) changeAttributesLocally(sender process, changes attributeChanges)
 		}
 		// This makes touch wait for the creation of its file.
 		if n.isUnpublished() {
-			e.writers[sender.id] = true
+			e.writers[sender.ID] = true
 		}
 	case n.isUnlinked || n.isUnpublished() || n.getPath() == "":
 		n.entry.attributes = changes.applyTo(n.entry.attributes)

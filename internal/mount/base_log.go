@@ -21,6 +21,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 const (
@@ -69,7 +70,7 @@ type pathRecord struct {
 func (t *baseTable) loadLog(config *Config, id cluster.AllocationID) {
 	name := fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(config.Directory, "\x00", id)))
 	path := filepath.Join(config.CacheDirectory, baseDirectoryName, name)
-	t.log = &baseLog{path: path, processSpace: readProcessSpace(), logger: config.Logger}
+	t.log = &baseLog{path: path, processSpace: procfs.ReadProcessSpace(), logger: config.Logger}
 	records, err := os.ReadFile(t.log.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Error("the bases of the previous mount cannot be read; reload open files before saving them", "error", err)
@@ -83,10 +84,10 @@ func (t *baseTable) loadLog(config *Config, id cluster.AllocationID) {
 		for record := new(pathRecord); takeRecord(&records, record); record = new(pathRecord) {
 			for i := range record.bases {
 				b := &record.bases[i]
-				if known := t.holders[b.holder.process]; known != nil {
+				if known := t.holders[b.holder.Process]; known != nil {
 					known.minVersion, b.holder = min(known.minVersion, b.holder.minVersion), known
 				}
-				t.holders[b.holder.process] = b.holder
+				t.holders[b.holder.Process] = b.holder
 			}
 			t.setBases(record.key, record.bases)
 		}
@@ -100,9 +101,9 @@ func (t *baseTable) loadLog(config *Config, id cluster.AllocationID) {
 
 // evictRunningProcesses follows the loss of bases that any process may have had since version.
 func (t *baseTable) evictRunningProcesses(version uint64) {
-	identify := func(id int) process { return process{id: id, instance: findInstance(id), userID: anyUserID} }
+	identify := func(id int) procfs.Process { return procfs.IdentifyProcess(id, anyUserID) }
 	t.recordEviction(evictedKey{process: identify(0)}, version)
-	for _, lineage := range readAllLineages() {
+	for _, lineage := range procfs.ReadAllLineages() {
 		t.recordEviction(evictedKey{process: identify(lineage[0].ID)}, version)
 		t.recordEviction(evictedKey{process: identify(lineage[0].SessionID), isSession: true}, version)
 	}
@@ -272,7 +273,7 @@ func codeBase(b *base, c *codec.Codec) {
 	if c.IsDecoding() {
 		b.holder = new(baseHolder)
 	}
-	codeProcess(&b.holder.process, c)
+	codeProcess(&b.holder.Process, c)
 	codeProcess(&b.holder.session, c)
 	codec.Slice(c, &b.holder.lineage, codeProcess)
 	codec.Int(c, &b.holder.sessionDepth)
@@ -303,8 +304,8 @@ func codeBase(b *base, c *codec.Codec) {
 	}
 }
 
-func codeProcess(p *process, c *codec.Codec) {
-	codec.Int(c, &p.id)
-	codec.Uint(c, &p.instance)
-	codec.Uint(c, &p.userID)
+func codeProcess(p *procfs.Process, c *codec.Codec) {
+	codec.Int(c, &p.ID)
+	codec.Uint(c, &p.Instance)
+	codec.Uint(c, &p.UserID)
 }

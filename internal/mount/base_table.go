@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 type baseTable struct {
 	// directories maps a directory, and the hash of a name, to bases in the order of their last change of version.
 	directories map[string]map[uint64][]base
-	holders     map[process]*baseHolder
+	holders     map[procfs.Process]*baseHolder
 	// moveTargets indexes the bases that have a move.
 	moveTargets map[moveKey]pathKey
 	// evictedVersions has the minVersion of each process and session whose bases were evicted.
@@ -51,13 +53,13 @@ type moveKey struct {
 }
 
 type evictedKey struct {
-	process   process
+	process   procfs.Process
 	isSession bool
 }
 
 func makeBaseTable(threads *threadTable) baseTable {
 	return baseTable{
-		directories: map[string]map[uint64][]base{}, holders: map[process]*baseHolder{}, evictedVersions: map[evictedKey]uint64{},
+		directories: map[string]map[uint64][]base{}, holders: map[procfs.Process]*baseHolder{}, evictedVersions: map[evictedKey]uint64{},
 		maxCount: maxBaseCount, sweptCount: minSweptCount, threads: threads, hiddenLocks: map[*ownedLock]uint32{},
 		moveTargets: map[moveKey]pathKey{},
 	}
@@ -68,13 +70,13 @@ func makePathKey(filePath string) pathKey {
 	return pathKey{directory, xxh3.HashString(name)}
 }
 
-func (t *baseTable) getHolder(p process) *baseHolder { return t.getHolderAt(p, math.MaxUint64) }
+func (t *baseTable) getHolder(p procfs.Process) *baseHolder { return t.getHolderAt(p, math.MaxUint64) }
 
 // getHolderAt returns the holder for a base that was current at version.
-func (t *baseTable) getHolderAt(p process, version uint64) *baseHolder {
+func (t *baseTable) getHolderAt(p procfs.Process, version uint64) *baseHolder {
 	holder := t.holders[p]
 	if holder == nil {
-		holder = makeBaseHolder(p, t.threads.findLineage(p))
+		holder = makeBaseHolder(p, t.threads.FindLineage(p))
 		holder.minVersion, t.holders[p] = version, holder
 	}
 	holder.minVersion = min(holder.minVersion, version)
@@ -155,7 +157,7 @@ type liveness struct{ isRunning, hasSession bool }
 func (c livenessCache) findLiveness(holder *baseHolder) liveness {
 	found, isKnown := c[holder]
 	if !isKnown {
-		found.isRunning = holder.mayBeRunning()
+		found.isRunning = holder.MayBeRunning()
 		found.hasSession = found.isRunning || holder.mayHaveSession()
 		c[holder] = found
 	}
@@ -170,7 +172,7 @@ func (c livenessCache) removeUnusedBases(bases []base) (kept []base) {
 			return older.scope == sessionScope && !older.isHint && older.removal == notRemoved && older.holder.sharesSession(b.holder) &&
 				!c.findLiveness(older.holder).isRunning
 		})
-		isInherited := b.scope == sessionScope && !isRepeatedRead || b.scope > 0 && b.holder.lineage[b.scope-1].mayBeRunning()
+		isInherited := b.scope == sessionScope && !isRepeatedRead || b.scope > 0 && b.holder.lineage[b.scope-1].MayBeRunning()
 		hasOrigin := b.origin != nil && !slices.ContainsFunc(kept, func(older base) bool {
 			return older.origin != nil && older.stamp == b.stamp && older.holder.sharesSession(b.holder)
 		})
@@ -198,7 +200,7 @@ func (t *baseTable) sweepBases() {
 		return bases
 	})
 	t.evictHolders(counts, t.baseCount-t.maxCount/4*3)
-	maps.DeleteFunc(t.holders, func(_ process, holder *baseHolder) bool { return counts[holder] == 0 && !holder.mayBeRunning() })
+	maps.DeleteFunc(t.holders, func(_ procfs.Process, holder *baseHolder) bool { return counts[holder] == 0 && !holder.MayBeRunning() })
 	size := t.baseCount + len(t.holders)
 	t.sweptCount = size + min(max(size, minSweptCount), t.maxCount/4)
 	t.log.rewriteLog(t)
@@ -223,7 +225,7 @@ func (t *baseTable) recordEviction(key evictedKey, version uint64) {
 // findEviction returns the lowest version that was recorded for key, or for its process with anyUserID.
 func (t *baseTable) findEviction(key evictedKey) (minVersion uint64, isEvicted bool) {
 	minVersion, isEvicted = t.evictedVersions[key]
-	key.process.userID = anyUserID
+	key.process.UserID = anyUserID
 	if version, isFound := t.evictedVersions[key]; isFound && (!isEvicted || version < minVersion) {
 		return version, true
 	}
@@ -244,7 +246,7 @@ func (t *baseTable) evictHolders(counts map[*baseHolder]int, excessCount int) {
 	t.filterBases(func(bases []base) []base {
 		return slices.DeleteFunc(slices.Clone(bases), func(b base) bool {
 			if isEvicted[b.holder] && !b.isHint {
-				t.recordEviction(evictedKey{process: b.holder.process}, b.holder.minVersion)
+				t.recordEviction(evictedKey{process: b.holder.Process}, b.holder.minVersion)
 				if b.scope != emptyScope {
 					t.recordEviction(evictedKey{process: b.holder.session, isSession: true}, b.holder.minVersion)
 				}
@@ -252,5 +254,5 @@ func (t *baseTable) evictHolders(counts map[*baseHolder]int, excessCount int) {
 			return isEvicted[b.holder]
 		})
 	})
-	maps.DeleteFunc(t.evictedVersions, func(key evictedKey, _ uint64) bool { return !key.isSession && !key.process.mayBeRunning() })
+	maps.DeleteFunc(t.evictedVersions, func(key evictedKey, _ uint64) bool { return !key.isSession && !key.process.MayBeRunning() })
 }

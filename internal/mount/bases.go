@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // This file has the rule of docs/mount.md, "Conflicts". A save may replace only the version that its process has seen, its base.
@@ -85,7 +87,7 @@ func (b *base) isInheritedBy(heir *baseHolder) bool {
 	switch {
 	case b.scope == emptyScope:
 		return false
-	case heir.descendsFrom(b.holder.process):
+	case heir.descendsFrom(b.holder.Process):
 		return true
 	default:
 		return heir.sharesSession(b.holder) && (b.scope == sessionScope || heir.descendsFrom(b.holder.lineage[b.scope-1]))
@@ -110,16 +112,16 @@ func selectBase(bases []base, saver *baseHolder, isRemoval bool) *base {
 }
 
 // findBase returns zero if any version may be replaced. stored is the last that the mount has found at path.
-func (t *baseTable) findBase(path string, saver process, stored *entry) stamp {
+func (t *baseTable) findBase(path string, saver procfs.Process, stored *entry) stamp {
 	return t.resolveBase(path, saver, stored, false)
 }
 
 // findRemovalBase is findBase for the removal of path.
-func (t *baseTable) findRemovalBase(path string, remover process, stored *entry) stamp {
+func (t *baseTable) findRemovalBase(path string, remover procfs.Process, stored *entry) stamp {
 	return t.resolveBase(path, remover, stored, true)
 }
 
-func (t *baseTable) resolveBase(path string, p process, stored *entry, isRemoval bool) stamp {
+func (t *baseTable) resolveBase(path string, p procfs.Process, stored *entry, isRemoval bool) stamp {
 	bases, saver := t.getBases(path), t.getHolder(p)
 	if selected := selectBase(bases, saver, isRemoval); selected != nil {
 		return selected.stamp
@@ -130,7 +132,7 @@ func (t *baseTable) resolveBase(path string, p process, stored *entry, isRemoval
 	if isEvicted = isEvicted && (own == nil || own.isHint && !own.isSaver); !isEvicted {
 		minVersion, isEvicted = t.findEviction(evictedKey{process: saver.session, isSession: true})
 		isEvicted = isEvicted && !slices.ContainsFunc(bases, func(b base) bool {
-			return b.isHint && b.isInheritedBy(saver) || b.isSaver && b.stamp == stored.stamp && b.holder.userID == p.userID
+			return b.isHint && b.isInheritedBy(saver) || b.isSaver && b.stamp == stored.stamp && b.holder.UserID == p.UserID
 		})
 	}
 	switch {
@@ -144,7 +146,7 @@ func (t *baseTable) resolveBase(path string, p process, stored *entry, isRemoval
 }
 
 // findOwnBase returns zero if p has neither read nor saved path.
-func (t *baseTable) findOwnBase(path string, p process) stamp {
+func (t *baseTable) findOwnBase(path string, p procfs.Process) stamp {
 	if own := findBaseOf(t.getBases(path), t.getHolder(p)); own != nil && !own.isHint {
 		return own.stamp
 	}
@@ -153,11 +155,11 @@ func (t *baseTable) findOwnBase(path string, p process) stamp {
 
 // isSavedByUser reports whether a process of userID has put saved at path.
 func (t *baseTable) isSavedByUser(path string, userID uint32, saved stamp) bool {
-	return slices.ContainsFunc(t.getBases(path), func(b base) bool { return b.isSaver && b.stamp == saved && b.holder.userID == userID })
+	return slices.ContainsFunc(t.getBases(path), func(b base) bool { return b.isSaver && b.stamp == saved && b.holder.UserID == userID })
 }
 
 // findOrigin returns the open with which p, or else another process of its session, began to write stored. It may be nil.
-func (t *baseTable) findOrigin(path string, p process, stored stamp) (origin *creation) {
+func (t *baseTable) findOrigin(path string, p procfs.Process, stored stamp) (origin *creation) {
 	renamer := t.getHolder(p)
 	for _, b := range t.getBases(path) {
 		isSameFile := b.stamp == stored || b.isHint && b.stamp.fileID == stored.fileID
@@ -169,7 +171,7 @@ func (t *baseTable) findOrigin(path string, p process, stored stamp) (origin *cr
 	return origin
 }
 
-func (t *baseTable) recordRead(path string, p process, seen *entry) {
+func (t *baseTable) recordRead(path string, p procfs.Process, seen *entry) {
 	reader := t.getHolderAt(p, seen.version)
 	t.updateBases(path, func(bases []base) []base {
 		scope := int32(sessionScope)
@@ -178,7 +180,7 @@ func (t *baseTable) recordRead(path string, p process, seen *entry) {
 			if b.removal != notRemoved && b.isInheritedBy(reader) {
 				b.scope = emptyScope
 			}
-			if b.isRedirected && !b.hasRead && b.stamp != seen.stamp && reader.descendsFrom(b.holder.process) {
+			if b.isRedirected && !b.hasRead && b.stamp != seen.stamp && reader.descendsFrom(b.holder.Process) {
 				b.isHint = true
 			}
 			// The session now knows that the path has another's file.
@@ -206,7 +208,7 @@ func (t *baseTable) recordRead(path string, p process, seen *entry) {
 }
 
 // recordIndirectRead follows a read of path through a handle that was opened under another name. It only advances a base.
-func (t *baseTable) recordIndirectRead(path string, p process, seen *entry) {
+func (t *baseTable) recordIndirectRead(path string, p procfs.Process, seen *entry) {
 	if own := t.findOwnBase(path, p); own != (stamp{}) && own != seen.stamp {
 		t.recordRead(path, p, seen)
 	}
@@ -214,7 +216,7 @@ func (t *baseTable) recordIndirectRead(path string, p process, seen *entry) {
 
 // recordChange follows the creation of stored, or a first unsaved change of it, through a handle from opened.
 // With isPending, the change counts as failed until its save, so that even a crash of the mount cannot hide its loss.
-func (t *baseTable) recordChange(path string, p process, stored stamp, opened *creation, isPending bool) {
+func (t *baseTable) recordChange(path string, p procfs.Process, stored stamp, opened *creation, isPending bool) {
 	writer := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		own := findBaseOf(bases, writer)
@@ -236,7 +238,7 @@ func (t *baseTable) recordChange(path string, p process, stored stamp, opened *c
 }
 
 // recordFailure follows a failed save by p of its change to stored, or with ESTALE a conflict.
-func (t *baseTable) recordFailure(path string, p process, stored stamp, failure syscall.Errno) {
+func (t *baseTable) recordFailure(path string, p procfs.Process, stored stamp, failure syscall.Errno) {
 	saver := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		if own := findBaseOf(bases, saver); own != nil && (own.stamp == stored || failure == syscall.ESTALE) {
@@ -253,7 +255,7 @@ func (b *base) isTemporary() bool { return b.origin != nil || b.isFailureInherit
 func (t *baseTable) findLostChange(path string, userID uint32, stored stamp) syscall.Errno {
 	for _, b := range t.getBases(path) {
 		isSameFile := b.stamp == stored || stored == stamp{} && b.stamp.contentVersion == 0
-		if b.failure != 0 && b.failure != syscall.ESTALE && b.holder.userID == userID && b.isTemporary() && isSameFile {
+		if b.failure != 0 && b.failure != syscall.ESTALE && b.holder.UserID == userID && b.isTemporary() && isSameFile {
 			return b.failure
 		}
 	}
@@ -261,7 +263,7 @@ func (t *baseTable) findLostChange(path string, userID uint32, stored stamp) sys
 }
 
 // recordInheritedFailure follows a save by p that lacks a change which was lost with failure, unless that is 0.
-func (t *baseTable) recordInheritedFailure(path string, p process, failure syscall.Errno) {
+func (t *baseTable) recordInheritedFailure(path string, p procfs.Process, failure syscall.Errno) {
 	if failure != 0 {
 		t.updateOwnBase(path, p, func(own *base) { own.failure, own.isFailureInherited = failure, true })
 	}
@@ -285,7 +287,7 @@ func (t *baseTable) findFailure(path string, userID uint32, stored *entry) sysca
 	for _, b := range t.getBases(path) {
 		// After a conflict, the path has another's file.
 		isSameFile := b.stamp == stored.stamp || b.failure == syscall.ESTALE
-		isReported := b.holder.userID == userID || b.failure != syscall.ESTALE
+		isReported := b.holder.UserID == userID || b.failure != syscall.ESTALE
 		if b.failure != 0 && isReported && isSameFile && (b.isTemporary() || stored.size == 0) {
 			return b.failure
 		}
@@ -294,17 +296,17 @@ func (t *baseTable) findFailure(path string, userID uint32, stored *entry) sysca
 }
 
 // recordSave follows the replacement of replaced, which is zero or unpublished if path was absent.
-func (t *baseTable) recordSave(path string, p process, replaced stamp, saved *entry) {
+func (t *baseTable) recordSave(path string, p procfs.Process, replaced stamp, saved *entry) {
 	t.recordReplacement(path, p, replaced, saved, func(own *base) { own.isHint = false })
 }
 
 // recordRedirection follows recordSave for output that p has redirected.
-func (t *baseTable) recordRedirection(path string, p process) {
+func (t *baseTable) recordRedirection(path string, p procfs.Process) {
 	t.updateOwnBase(path, p, func(own *base) { own.isRedirected = true })
 }
 
 // updateOwnBase does nothing if p has neither a base nor a hint for path.
-func (t *baseTable) updateOwnBase(path string, p process, update func(own *base)) {
+func (t *baseTable) updateOwnBase(path string, p procfs.Process, update func(own *base)) {
 	holder := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		if own := findBaseOf(bases, holder); own != nil {
@@ -315,7 +317,7 @@ func (t *baseTable) updateOwnBase(path string, p process, update func(own *base)
 }
 
 // forgetRead undoes recordRead of seen, unless p has another base by now.
-func (t *baseTable) forgetRead(path string, p process, seen stamp) {
+func (t *baseTable) forgetRead(path string, p procfs.Process, seen stamp) {
 	holder := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		return slices.DeleteFunc(bases, func(b base) bool { return b.holder == holder && b.stamp == seen && !b.isSaver })
@@ -323,13 +325,13 @@ func (t *baseTable) forgetRead(path string, p process, seen stamp) {
 }
 
 // recordCreation follows the creation of an empty file, which gives its creator no base, but advances one that it has.
-func (t *baseTable) recordCreation(path string, p process, created *entry) {
+func (t *baseTable) recordCreation(path string, p procfs.Process, created *entry) {
 	t.recordReplacement(path, p, stamp{}, created, func(own *base) { own.hasRead, own.origin = false, nil })
 }
 
 // recordReplacement also advances the user's other processes that had the replaced version,
 // because an application may save through a child process. An outdated one stays outdated.
-func (t *baseTable) recordReplacement(path string, p process, replaced stamp, saved *entry, finish func(own *base)) {
+func (t *baseTable) recordReplacement(path string, p procfs.Process, replaced stamp, saved *entry, finish func(own *base)) {
 	saver := t.getHolderAt(p, saved.version)
 	t.updateBases(path, func(bases []base) []base {
 		var previous stamp
@@ -341,7 +343,7 @@ func (t *baseTable) recordReplacement(path string, p process, replaced stamp, sa
 			b := &bases[i]
 			isCurrent := b.stamp == replaced || replaced.contentVersion == 0 && b.removal >= removedSameVersion
 			b.isSaver, b.failure, b.extendedVersion = b == own, 0, 0
-			if b == own || isCurrent && b.holder.userID == p.userID {
+			if b == own || isCurrent && b.holder.UserID == p.UserID {
 				b.stamp, b.version, b.scope, b.removal, b.lockEpoch = saved.stamp, saved.version, emptyScope, notRemoved, t.lockEpoch
 			} else if b.origin = nil; b.stamp == previous && b.isInheritedBy(saver) {
 				b.scope = emptyScope
@@ -368,12 +370,12 @@ func (t *baseTable) recordBackup(path string, saver *baseHolder, isByRename bool
 }
 
 // recordAppend advances only the bases that were current, because an append succeeds without its process having seen the file.
-func (t *baseTable) recordAppend(path string, p process, previous, saved *entry) {
+func (t *baseTable) recordAppend(path string, p procfs.Process, previous, saved *entry) {
 	saver := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
-		extendedVersion := findExtendedVersion(bases, p.userID, previous)
+		extendedVersion := findExtendedVersion(bases, p.UserID, previous)
 		for i := range bases {
-			if b := &bases[i]; b.holder.userID == p.userID && b.stamp == previous.stamp {
+			if b := &bases[i]; b.holder.UserID == p.UserID && b.stamp == previous.stamp {
 				b.stamp, b.version, b.failure, b.extendedVersion = saved.stamp, saved.version, 0, extendedVersion
 			} else if b.holder == saver && b.isHint {
 				b.stamp, b.failure, b.extendedVersion, b.isSaver = saved.stamp, 0, extendedVersion, false
@@ -386,7 +388,7 @@ func (t *baseTable) recordAppend(path string, p process, previous, saved *entry)
 // findExtendedVersion returns the last history.File.Version of stored that is no append by userID, or a later one.
 func findExtendedVersion(bases []base, userID uint32, stored *entry) uint64 {
 	for _, b := range bases {
-		if b.extendedVersion != 0 && b.stamp == stored.stamp && b.holder.userID == userID {
+		if b.extendedVersion != 0 && b.stamp == stored.stamp && b.holder.UserID == userID {
 			return b.extendedVersion
 		}
 	}
@@ -394,7 +396,7 @@ func findExtendedVersion(bases []base, userID uint32, stored *entry) uint64 {
 }
 
 // recordRename follows the rename of moved from sourcePath. The renamer has seen it at targetPath only if it had at sourcePath.
-func (t *baseTable) recordRename(sourcePath, targetPath string, p process, replaced stamp, moved *entry) {
+func (t *baseTable) recordRename(sourcePath, targetPath string, p procfs.Process, replaced stamp, moved *entry) {
 	origin := t.findOrigin(sourcePath, p, moved.stamp)
 	isTemporary := origin != nil && !origin.isMoved
 	// The target may be another temporary name, as with rsync --delay-updates.
@@ -412,7 +414,7 @@ func (t *baseTable) recordRename(sourcePath, targetPath string, p process, repla
 }
 
 // recordConflict follows a refused change of path by p. Its own base stays, but a later command may repeat the change.
-func (t *baseTable) recordConflict(path string, p process) {
+func (t *baseTable) recordConflict(path string, p procfs.Process) {
 	refused := t.getHolder(p)
 	_, isEvicted := t.findEviction(evictedKey{process: refused.session, isSession: true})
 	t.updateBases(path, func(bases []base) []base {
@@ -433,7 +435,7 @@ func (t *baseTable) recordConflict(path string, p process) {
 }
 
 // recordRefusedTarget follows a refused rename by p onto path. Libraries then copy the file instead, which must conflict too.
-func (t *baseTable) recordRefusedTarget(path string, p process) {
+func (t *baseTable) recordRefusedTarget(path string, p procfs.Process) {
 	refused := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		if own := findBaseOf(bases, refused); own == nil || own.isHint {
@@ -444,7 +446,7 @@ func (t *baseTable) recordRefusedTarget(path string, p process) {
 }
 
 // recordRefusedSource follows a refused rename of path by p. Only the process that has written the file is refused again.
-func (t *baseTable) recordRefusedSource(path string, p process) {
+func (t *baseTable) recordRefusedSource(path string, p procfs.Process) {
 	refused := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		for i := range bases {
@@ -452,7 +454,7 @@ func (t *baseTable) recordRefusedSource(path string, p process) {
 			if b.holder != refused && b.holder.sharesSession(refused) {
 				b.origin = nil
 			}
-			if b.holder != refused && b.holder.userID == p.userID && b.failure == syscall.ESTALE {
+			if b.holder != refused && b.holder.UserID == p.UserID && b.failure == syscall.ESTALE {
 				b.failure = 0
 			}
 		}
@@ -462,22 +464,22 @@ func (t *baseTable) recordRefusedSource(path string, p process) {
 
 // recordRemoval follows the removal of the file at path. The bases of readers remain, because the removal may be the first step of a save.
 // Those of a file that the remover or its parents have only written end, because other machines may use the same temporary name.
-func (t *baseTable) recordRemoval(path string, p process, removed stamp) {
+func (t *baseTable) recordRemoval(path string, p procfs.Process, removed stamp) {
 	remover := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		bases = markRemoved(bases, p, removed)
 		return slices.DeleteFunc(bases, func(b base) bool {
-			return !b.hasRead && b.removal != notRemoved && (b.isHint || remover.descendsFrom(b.holder.process) || !b.holder.mayBeRunning())
+			return !b.hasRead && b.removal != notRemoved && (b.isHint || remover.descendsFrom(b.holder.Process) || !b.holder.MayBeRunning())
 		})
 	})
 }
 
-func markRemoved(bases []base, remover process, removed stamp) []base {
+func markRemoved(bases []base, remover procfs.Process, removed stamp) []base {
 	for i := range bases {
 		switch b := &bases[i]; {
-		case b.holder.process == remover:
+		case b.holder.Process == remover:
 			b.removal = removedByHolder
-		case b.holder.userID != remover.userID:
+		case b.holder.UserID != remover.UserID:
 		case b.stamp == removed:
 			b.removal = removedSameVersion
 		default:
@@ -490,19 +492,19 @@ func markRemoved(bases []base, remover process, removed stamp) []base {
 // renamePrefix follows the rename of a directory. A program may follow its files, or keep their old paths, so it has bases at both.
 // As for one file, the rename counts for the other processes of its user: as a removal at source, and as a save at target.
 // It reports whether bases at source need recordMovedVersion.
-func (t *baseTable) renamePrefix(source, target string, p process) (hasUnknownVersions bool) {
+func (t *baseTable) renamePrefix(source, target string, p procfs.Process) (hasUnknownVersions bool) {
 	renamer := t.getHolder(p)
 	// No version is known for a file that the user has not saved. Only a reader can still get a base for it.
 	t.updateDirectories(target, func(key pathKey, bases []base) []base {
 		moved := t.directories[source+key.directory[len(target):]][key.nameHash]
-		index := slices.IndexFunc(moved, func(b base) bool { return b.isSaver && b.removal == notRemoved && b.holder.userID == p.userID })
+		index := slices.IndexFunc(moved, func(b base) bool { return b.isSaver && b.removal == notRemoved && b.holder.UserID == p.UserID })
 		for i := range bases {
-			if b := &bases[i]; index >= 0 && b.removal >= removedSameVersion && b.holder.userID == p.userID {
+			if b := &bases[i]; index >= 0 && b.removal >= removedSameVersion && b.holder.UserID == p.UserID {
 				*b = base{holder: b.holder, stamp: moved[index].stamp, isHint: b.isHint, hasRead: b.hasRead}
 			}
 		}
 		return slices.DeleteFunc(bases, func(b base) bool {
-			return b.removal != notRemoved && (b.holder == renamer || !b.hasRead || !b.holder.mayBeRunning())
+			return b.removal != notRemoved && (b.holder == renamer || !b.hasRead || !b.holder.MayBeRunning())
 		})
 	})
 	t.updateDirectories(source, func(key pathKey, bases []base) []base {
@@ -521,12 +523,12 @@ func (t *baseTable) renamePrefix(source, target string, p process) (hasUnknownVe
 		})
 		for i := range bases {
 			b := &bases[i]
-			if b.move = nil; b.holder.userID == p.userID && b.removal == notRemoved {
+			if b.move = nil; b.holder.UserID == p.UserID && b.removal == notRemoved {
 				b.removal = removedLaterVersion
 			}
 		}
-		bases = slices.DeleteFunc(bases, func(b base) bool { return !b.hasRead && (b.isHint || !b.holder.mayBeRunning()) })
-		hasUnknownVersions = hasUnknownVersions || slices.ContainsFunc(bases, func(b base) bool { return b.holder.userID == p.userID })
+		bases = slices.DeleteFunc(bases, func(b base) bool { return !b.hasRead && (b.isHint || !b.holder.MayBeRunning()) })
+		hasUnknownVersions = hasUnknownVersions || slices.ContainsFunc(bases, func(b base) bool { return b.holder.UserID == p.UserID })
 		return bases
 	})
 	return hasUnknownVersions
@@ -536,7 +538,7 @@ func (t *baseTable) renamePrefix(source, target string, p process) (hasUnknownVe
 func (t *baseTable) recordMovedVersion(sourcePath string, userID uint32, moved stamp) {
 	t.updateBases(sourcePath, func(bases []base) []base {
 		for i := range bases {
-			if b := &bases[i]; b.holder.userID == userID && b.stamp == moved && b.removal == removedLaterVersion {
+			if b := &bases[i]; b.holder.UserID == userID && b.stamp == moved && b.removal == removedLaterVersion {
 				b.removal = removedSameVersion
 			}
 		}

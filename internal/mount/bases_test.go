@@ -13,32 +13,30 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
-func makeTestTable() baseTable { return makeBaseTable(&threadTable{threads: map[uint32]*thread{}}) }
+func makeTestTable() baseTable { return makeBaseTable(new(threadTable)) }
 
 func makeStoredEntry(version uint64) *entry {
 	return &entry{stamp: stamp{1, version}, version: version, fileVersion: version}
 }
 
 // addProcess adds a process of the session that leader leads. Its ID is above any that Linux assigns, so it has ended.
-func addProcess(table *baseTable, userID uint32, leader process, ancestors ...process) process {
+func addProcess(table *baseTable, userID uint32, leader procfs.Process, ancestors ...procfs.Process) procfs.Process {
 	const maxProcessID = 1 << 22
-	added := process{id: maxProcessID + 1 + len(table.holders), instance: 1, userID: userID}
-	lineage := append(append([]process{added}, ancestors...), leader)
+	added := procfs.Process{ID: maxProcessID + 1 + len(table.holders), Instance: 1, UserID: userID}
+	lineage := append(append([]procfs.Process{added}, ancestors...), leader)
 	table.holders[added] = &baseHolder{
-		process: added, lineage: lineage, sessionDepth: len(lineage), session: leader, minVersion: math.MaxUint64,
+		Process: added, lineage: lineage, sessionDepth: len(lineage), session: leader, minVersion: math.MaxUint64,
 	}
 	return added
 }
 
-func identifyProcess(id int) process { return process{id: id, instance: findInstance(id)} }
-
 func TestScanOfAllFilesDoesNotEvictAnEditorsBase(t *testing.T) {
-	editor, scanner := identifyProcess(os.Getpid()), identifyProcess(os.Getppid())
+	editor, scanner := procfs.IdentifyProcess(os.Getpid(), 0), procfs.IdentifyProcess(os.Getppid(), 0)
 	table, loaded, saved := makeTestTable(), makeStoredEntry(2), makeStoredEntry(3)
 	table.maxCount = 2 * minSweptCount
 	table.recordRead("shot/cut.edl", editor, loaded)
@@ -59,7 +57,7 @@ func TestScanOfAllFilesDoesNotEvictAnEditorsBase(t *testing.T) {
 }
 
 func TestSaveAdvancesOnlyItsUsersProcesses(t *testing.T) {
-	table, shell, loaded, saved := makeTestTable(), identifyProcess(os.Getpid()), makeStoredEntry(2), makeStoredEntry(3)
+	table, shell, loaded, saved := makeTestTable(), procfs.IdentifyProcess(os.Getpid(), 0), makeStoredEntry(2), makeStoredEntry(3)
 	editor, colleague := addProcess(&table, 0, shell), addProcess(&table, 1000, shell)
 	child := addProcess(&table, 0, shell, editor)
 	table.recordRead("file", editor, loaded)
@@ -72,7 +70,7 @@ func TestSaveAdvancesOnlyItsUsersProcesses(t *testing.T) {
 }
 
 func TestSweepKeepsTheOldestReadOfARunningShell(t *testing.T) {
-	table, shell, endedShell := makeTestTable(), identifyProcess(os.Getpid()), process{id: math.MaxInt32, instance: 1}
+	table, shell, endedShell := makeTestTable(), procfs.IdentifyProcess(os.Getpid(), 0), procfs.Process{ID: math.MaxInt32, Instance: 1}
 	for version := range uint64(100) {
 		table.recordRead("file", addProcess(&table, 0, endedShell), makeStoredEntry(version+1))
 		table.recordRead("file", addProcess(&table, 0, shell), makeStoredEntry(version+2))
@@ -83,7 +81,7 @@ func TestSweepKeepsTheOldestReadOfARunningShell(t *testing.T) {
 }
 
 func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
-	config, editor := &Config{CacheDirectory: t.TempDir(), Directory: "/mnt", Logger: slog.Default()}, identifyProcess(os.Getpid())
+	config, editor := &Config{CacheDirectory: t.TempDir(), Directory: "/mnt", Logger: slog.Default()}, procfs.IdentifyProcess(os.Getpid(), 0)
 	table := makeTestTable()
 	table.loadLog(config, cluster.AllocationID{})
 	defer table.closeLog()
@@ -108,7 +106,7 @@ func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
 
 // TestStoppingMountKeepsTheLogOfItsSuccessor mounts a directory again while the previous process still finishes its saves.
 func TestStoppingMountKeepsTheLogOfItsSuccessor(t *testing.T) {
-	config, editor := &Config{CacheDirectory: t.TempDir(), Directory: "/mnt", Logger: slog.Default()}, identifyProcess(os.Getpid())
+	config, editor := &Config{CacheDirectory: t.TempDir(), Directory: "/mnt", Logger: slog.Default()}, procfs.IdentifyProcess(os.Getpid(), 0)
 	stopping, successor, restored := makeTestTable(), makeTestTable(), makeTestTable()
 	stopping.loadLog(config, cluster.AllocationID{})
 	successor.loadLog(config, cluster.AllocationID{})
@@ -118,17 +116,6 @@ func TestStoppingMountKeepsTheLogOfItsSuccessor(t *testing.T) {
 	restored.loadLog(config, cluster.AllocationID{})
 	defer restored.closeLog()
 	require.Equal(t, stamp{1, 2}, restored.findOwnBase("file", editor))
-}
-
-func TestHiddenThreadIsIdentified(t *testing.T) {
-	threadID := unix.Gettid()
-	described, status := describeHiddenThread(threadID), readThreadStatus(uint32(threadID))
-	if described == "" {
-		t.Skip("the kernel is older than Linux 6.13")
-	}
-	for _, field := range []string{"Tgid", "PPid", "NSsid"} {
-		require.Equal(t, strings.Fields(findStatusField(status, field))[0], findStatusField(described, field), field)
-	}
 }
 
 func TestConflictNamesAreValid(t *testing.T) {

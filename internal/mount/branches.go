@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // Two users' overwrites of one file must not mix, but the kernel cannot give an open handle another inode.
@@ -45,7 +47,7 @@ func (f *fileSystem) getUserNode(nodeID uint64, userID uint32) *node {
 	if len(n.handles) == 0 && n.joinedNode != nil && slices.ContainsFunc(n.joinedNode.handles, isJoined) {
 		return n.joinedNode
 	}
-	isOwnWriter := func(h *fileHandle) bool { return h.isWritable && h.opener.userID == userID }
+	isOwnWriter := func(h *fileHandle) bool { return h.isWritable && h.opener.UserID == userID }
 	for _, branch := range slices.Backward(n.branches) {
 		if slices.ContainsFunc(branch.handles, isOwnWriter) && !slices.ContainsFunc(n.handles, isOwnWriter) {
 			return branch
@@ -68,12 +70,12 @@ func (f *fileSystem) separateUsers(h *fileHandle) (isSeparated bool) {
 	n, e := h.node, h.node.edit
 	var own, others []*fileHandle
 	for _, open := range n.handles {
-		switch isOwn := open.opener.userID == h.opener.userID; {
+		switch isOwn := open.opener.UserID == h.opener.UserID; {
 		case isOwn && open.hasChangesIn(e):
 			return false
 		case isOwn && open.isWritable:
 			own = append(own, open)
-		case open.hasChangesIn(e), open.isWritable && open.opener.userID == e.owner.opener.userID:
+		case open.hasChangesIn(e), open.isWritable && open.opener.UserID == e.owner.opener.UserID:
 			others = append(others, open)
 		}
 	}
@@ -98,7 +100,7 @@ func (f *fileSystem) separateUsers(h *fileHandle) (isSeparated bool) {
 }
 
 // hasOtherAppender reports whether a process other than opener has n open with O_APPEND. The caller holds the mutex.
-func (n *node) hasOtherAppender(opener process) bool {
+func (n *node) hasOtherAppender(opener procfs.Process) bool {
 	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isAppend && h.opener != opener })
 }
 
@@ -138,11 +140,11 @@ func (f *fileSystem) removeUnusedBranch(n *node) {
 // Their close must not publish a part of this user's save, and their own save must still begin empty. The caller holds both locks.
 func (h *fileHandle) takeEmptyEdit() {
 	e := h.node.edit
-	if e.owner != nil && e.owner.opener.userID != h.opener.userID {
+	if e.owner != nil && e.owner.opener.UserID != h.opener.UserID {
 		clear(e.writers)
 	}
 	for _, other := range h.node.handles {
-		if other.opener.userID != h.opener.userID && other.changedEdit == e {
+		if other.opener.UserID != h.opener.UserID && other.changedEdit == e {
 			other.hasPendingTruncation = true
 		}
 	}

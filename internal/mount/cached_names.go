@@ -65,14 +65,14 @@ func (f *fileSystem) confirmCachedName(ctx context.Context, n *node, threadID ui
 		return err
 	}
 	f.runLocked(func() { n.cachedAt = time.Time{} })
-	f.threads.updateThread(threadID, func(sender *thread) { sender.repeatedStat = reopening{refusedID: n.id} })
+	f.threads.UpdateThread(threadID, func(sender *thread) { sender.repeatedStat = reopening{refusedID: n.id} })
 	return errOutdatedNode
 }
 
 // countExactStat reports whether nodeID is among the first maxExactStats of a thread. The kernel repeats a refused call only once,
 // so the node that the repetition has just looked up is not.
 func (t *threadTable) countExactStat(threadID uint32, nodeID uint64) (isPermitted bool) {
-	t.updateThread(threadID, func(sender *thread) {
+	t.UpdateThread(threadID, func(sender *thread) {
 		if time.Since(sender.firstStatAt) > cacheTimeout {
 			sender.firstStatAt, sender.statNodeIDs = time.Now(), nil
 		}

@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -127,10 +128,10 @@ func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, 
 }
 
 // refuseNameChange ends a rename or an unlink that would discard an unseen version of conflictPath.
-func (f *fileSystem) refuseNameChange(v *volume, sender process, conflictPath, copyName string) error {
+func (f *fileSystem) refuseNameChange(v *volume, sender procfs.Process, conflictPath, copyName string) error {
 	f.runLocked(func() {
 		v.bases.recordConflict(conflictPath, sender)
-		v.bases.recordHiddenConflict(conflictPath, sender, process{})
+		v.bases.recordHiddenConflict(conflictPath, sender, procfs.Process{})
 	})
 	f.reportConflict(v, conflictPath, copyName)
 	return errConflict

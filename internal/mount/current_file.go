@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // reopening is an open that has failed with errOutdatedNode, and that the kernel repeats once. It is zero if there is none.
@@ -33,11 +35,11 @@ func (r *reopening) recordLookup(nodeID uint64) {
 func (r reopening) isRepeatedBy(n *node) bool { return n.id == r.lookedUpID || n.id == r.refusedID }
 
 func (f *fileSystem) expectReopening(threadID uint32, refused *node) {
-	f.threads.updateThread(threadID, func(sender *thread) { sender.reopening = reopening{refusedID: refused.id} })
+	f.threads.UpdateThread(threadID, func(sender *thread) { sender.reopening = reopening{refusedID: refused.id} })
 }
 
 func (f *fileSystem) takeReopening(threadID uint32) (taken reopening, lastLookup resolvedName) {
-	f.threads.updateThread(threadID, func(sender *thread) {
+	f.threads.UpdateThread(threadID, func(sender *thread) {
 		taken, lastLookup, sender.reopening = sender.reopening, sender.lastLookup, reopening{}
 	})
 	return taken, lastLookup
@@ -144,13 +146,13 @@ func (n *node) updateDetachedFiles(added ...*node) {
 
 // findOwnEdit returns the node, or nil, in which p has unsaved content for a name of the directory n that another file has by now.
 // A program that opens its output again, as ffmpeg does, must not read another's save into its own. The caller holds the mutex.
-func (n *node) findOwnEdit(name string, p process) *node {
+func (n *node) findOwnEdit(name string, p procfs.Process) *node {
 	for _, child := range slices.Backward(n.detachedFiles) {
 		e := child.edit
 		if e == nil || child.name != name || child.parent != n || child.isUnlinked || e.isAppend || e.hasFailed || e.isFenced || e.size == 0 {
 			continue
 		}
-		if !p.isHidden() && (e.saver == p || e.saver.userID == p.userID && e.writers[p.id]) {
+		if !p.IsHidden() && (e.saver == p || e.saver.UserID == p.UserID && e.writers[p.ID]) {
 			return child
 		}
 	}

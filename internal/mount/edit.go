@@ -12,6 +12,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // unprunedVersion is the version of content that has never been committed.
@@ -43,9 +44,9 @@ type edit struct {
 	modTime    time.Time
 	attributes attributeChanges
 	// saver is the process that made the last change.
-	saver process
+	saver procfs.Process
 	// lockOwner identifies a hidden saver, once a request has named it. Only the mutex guards it.
-	lockOwner process
+	lockOwner procfs.Process
 	// owner, unless nil, is the handle of the last change that was neither an append nor a mapped write.
 	owner *fileHandle
 	// writers has the IDs of the processes whose close saves the edit. A process may change its user before the close.
@@ -93,7 +94,7 @@ type modification struct {
 	apply    func(context.Context, *edit) error
 	isAppend bool
 	// writer is nil if a close must not save the change.
-	writer *process
+	writer *procfs.Process
 	// length is 0 unless the change is a write of that many bytes at offset.
 	offset, length int64
 	// lockOwner is 0 unless the request has one.
@@ -115,12 +116,12 @@ func truncateTo(size int64) func(context.Context, *edit) error {
 }
 
 // beginEdit needs both locks, unless the kernel does not know n yet.
-func (f *fileSystem) beginEdit(n *node, saver process) {
+func (f *fileSystem) beginEdit(n *node, saver procfs.Process) {
 	n.edit = &edit{
 		draft: content.NewDraft(n.entry.content, n.volume, &f.spool), shared: sharedContent{version: n.entry.content},
 		size: n.entry.size, modTime: time.Now(), attributes: attributeChanges{},
 		saver: saver, writers: map[int]bool{}, appendState: appendState{isAppend: n.entry.isStored()},
-		inheritedFailure: n.volume.bases.findLostChange(n.getPath(), saver.userID, n.entry.stamp),
+		inheritedFailure: n.volume.bases.findLostChange(n.getPath(), saver.UserID, n.entry.stamp),
 	}
 }
 
@@ -140,11 +141,11 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 	case isOverwrite && h.wouldDivertAppends():
 		f.addBranch(n, []*fileHandle{h}).tryAcquireLock()
 	case previous == nil:
-	case change.beginsSave && !previous.isAppend && n.hasOtherWriter(h.opener.userID):
+	case change.beginsSave && !previous.isAppend && n.hasOtherWriter(h.opener.UserID):
 		// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
 		n.detachFromParent()
 		return errOutdatedNode
-	case isOverwrite && n.isEditedByOtherUser(h.opener.userID):
+	case isOverwrite && n.isEditedByOtherUser(h.opener.UserID):
 		if h.isRefused = !f.separateUsers(h); h.isRefused {
 			go f.reportConflict(n.volume, n.getPath(), "")
 			return errConflict
@@ -209,7 +210,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	e.isShortened = e.isShortened || e.draft.GetSize() < e.size
 	e.size, e.modTime, e.saver, e.hasFailed, h.hasWritten = e.draft.GetSize(), time.Now(), h.opener, false, true
 	if change.writer != nil {
-		e.writers[change.writer.id] = true
+		e.writers[change.writer.ID] = true
 	} else if h.isClosed && slices.Contains(n.handles, h) {
 		n.volume.lateSaves[h] = e.modTime.Add(mappingReleaseTimeout)
 	}
@@ -217,7 +218,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 		n.volume.bases.recordChange(n.getPath(), h.opener, n.entry.stamp, h.opened, !change.isAppend)
 	}
 	n.recordPageUse(h, h.hasDirectWrites)
-	e.lockOwner = cmp.Or(h.opener.withLockOwner(change.lockOwner), e.lockOwner)
+	e.lockOwner = cmp.Or(h.opener.WithLockOwner(change.lockOwner), e.lockOwner)
 	h.changedEdit, e.isRedirected = e, change.writer != nil && h.shellCloseCount > 0
 	if !change.isAppend {
 		e.isAppend, e.isOutdated = false, e.isOutdated || !h.hasSeenVersion(isCoordinated)
@@ -238,11 +239,11 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 
 // hasOtherWriter reports whether a user other than userID has n open for writing. The caller holds the mutex.
 func (n *node) hasOtherWriter(userID uint32) bool {
-	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWritable && h.opener.userID != userID })
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWritable && h.opener.UserID != userID })
 }
 
 // isEditedByOtherUser reports whether n has unsaved bytes that belong to a user other than userID. The caller holds the mutex.
 func (n *node) isEditedByOtherUser(userID uint32) bool {
 	e := n.edit
-	return e != nil && e.size > 0 && e.owner != nil && e.owner.opener.userID != userID
+	return e != nil && e.size > 0 && e.owner != nil && e.owner.opener.UserID != userID
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -24,15 +25,17 @@ type senderKey struct{}
 // editKey is the context key of the edit that an operation saves.
 type editKey struct{}
 
-func withSender(ctx context.Context, findSender func() process) context.Context {
+func withSender(ctx context.Context, findSender func() procfs.Process) context.Context {
 	return context.WithValue(ctx, senderKey{}, findSender)
 }
 
-func getSender(ctx context.Context) process { return ctx.Value(senderKey{}).(func() process)() }
+func getSender(ctx context.Context) procfs.Process {
+	return ctx.Value(senderKey{}).(func() procfs.Process)()
+}
 
 // withEdit makes the operations of ctx conditional on the locks of e, and of its last writer.
 func withEdit(ctx context.Context, e *edit) context.Context {
-	return context.WithValue(withSender(ctx, func() process { return e.saver }), editKey{}, e)
+	return context.WithValue(withSender(ctx, func() procfs.Process { return e.saver }), editKey{}, e)
 }
 
 // handleLocks is the part of a fileHandle that fencing uses. fileSystem.mutex guards it.
@@ -40,7 +43,7 @@ type handleLocks struct {
 	// locks are those that the opener and the writers have held while they used the handle.
 	locks []*ownedLock
 	// locks includes those that boundProcess had when volume.grantCount was boundGrantCount.
-	boundProcess    process
+	boundProcess    procfs.Process
 	boundGrantCount uint64
 }
 
@@ -54,7 +57,7 @@ type editLocks struct {
 }
 
 // findLocks returns the locks in v that fence the result of findProcess.
-func (f *fileSystem) findLocks(v *volume, findProcess func() process) (locks []*ownedLock) {
+func (f *fileSystem) findLocks(v *volume, findProcess func() procfs.Process) (locks []*ownedLock) {
 	f.removeEndedFormerLocks(v)
 	holders := map[*ownedLock]*lockHolder{}
 	f.runLocked(func() {
@@ -68,14 +71,14 @@ func (f *fileSystem) findLocks(v *volume, findProcess func() process) (locks []*
 		return nil
 	}
 	p, lockedFileIDs := findProcess(), map[uint64]bool{}
-	getLineage := sync.OnceValue(func() []relative { return readLineage(p.id) })
+	getLineage := sync.OnceValue(func() []procfs.Relative { return procfs.ReadLineage(p.ID) })
 	for l, holder := range holders {
 		if holder.isCaller(p) || (holder.lineage != nil && holder.isAncestorOf(getLineage())) {
 			locks, lockedFileIDs[l.key.fileID] = append(locks, l), true
 		}
 	}
 	// A process with a lock of its own has that file open for its own sake.
-	inodes := openInodes{}
+	inodes := procfs.OpenInodes{}
 	for l, holder := range holders {
 		if holder.lineage != nil && !lockedFileIDs[l.key.fileID] && holder.mayHaveOrphan(getLineage(), inodes) {
 			locks = append(locks, l)
@@ -85,7 +88,7 @@ func (f *fileSystem) findLocks(v *volume, findProcess func() process) (locks []*
 }
 
 // bindHandle adds the present locks of user to h, which can write. The caller holds no mutex.
-func (f *fileSystem) bindHandle(h *fileHandle, user process) {
+func (f *fileSystem) bindHandle(h *fileHandle, user procfs.Process) {
 	v := f.getHandleNode(h).volume
 	var grantCount uint64
 	var isBound bool
@@ -96,7 +99,7 @@ func (f *fileSystem) bindHandle(h *fileHandle, user process) {
 	if isBound {
 		return
 	}
-	locks := f.findLocks(v, func() process { return user })
+	locks := f.findLocks(v, func() procfs.Process { return user })
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	h.locks = slices.DeleteFunc(h.locks, func(l *ownedLock) bool { return v.locks[l.key] != l || slices.Contains(locks, l) })
@@ -114,7 +117,7 @@ func (f *fileSystem) bindCreation(h *fileHandle) {
 }
 
 // getWriter returns the process that makes the change through h. The pages of a mapping count as the opener's.
-func (c *modification) getWriter(h *fileHandle) process { return *cmp.Or(c.writer, &h.opener) }
+func (c *modification) getWriter(h *fileHandle) procfs.Process { return *cmp.Or(c.writer, &h.opener) }
 
 // bindEdit follows a change of e through h, which bindHandle has preceded. The caller holds the mutex.
 func (e *edit) bindEdit(h *fileHandle, change *modification) {
@@ -144,7 +147,7 @@ func (f *fileSystem) listLeaseConditions(ctx context.Context, v *volume) (condit
 	if e, isSave := ctx.Value(editKey{}).(*edit); isSave {
 		f.runLocked(func() { maps.Copy(locks, e.fencingLocks) })
 	}
-	for _, l := range f.findLocks(v, func() process { return getSender(ctx) }) {
+	for _, l := range f.findLocks(v, func() procfs.Process { return getSender(ctx) }) {
 		if condition, isHeld := l.GetCondition(); isHeld && !locks[l] {
 			conditions = append(conditions, condition)
 		}

@@ -72,10 +72,9 @@ func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), config: config, engine: e, lifetime: lifetime, lockRecords: records,
 		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, startedAt: time.Now(),
-		cache:   content.NewCache(cacheMemoryBytes, disk),
-		spool:   content.SpoolSpace{Directory: config.CacheDirectory, MaxMemoryBytes: spoolMemoryBytes},
-		threads: threadTable{threads: map[uint32]*thread{}},
-		nodes:   map[uint64]*node{}, fileHandles: map[uint64]*fileHandle{}, listingHandles: map[uint64]*listing{},
+		cache: content.NewCache(cacheMemoryBytes, disk),
+		spool: content.SpoolSpace{Directory: config.CacheDirectory, MaxMemoryBytes: spoolMemoryBytes},
+		nodes: map[uint64]*node{}, fileHandles: map[uint64]*fileHandle{}, listingHandles: map[uint64]*listing{},
 		volumes: map[cluster.AllocationID]*volume{},
 	}, nil
 }

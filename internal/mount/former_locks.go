@@ -12,12 +12,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -35,7 +35,7 @@ type lockRecord struct {
 	FileID, Lease, Sequence uint64
 	IsByteRange             bool
 	Locker, Opener          recordedProcess
-	Lineage                 []relative
+	Lineage                 []procfs.Relative
 	ControlGroup            string
 	Inode                   uint64
 }
@@ -46,12 +46,12 @@ type recordedProcess struct {
 	UserID   uint32
 }
 
-func makeRecordedProcess(p process) recordedProcess {
-	return recordedProcess{p.id, p.instance, p.userID}
+func makeRecordedProcess(p procfs.Process) recordedProcess {
+	return recordedProcess{p.ID, p.Instance, p.UserID}
 }
 
-func (r recordedProcess) getProcess() process {
-	return process{id: r.ID, instance: r.Instance, userID: r.UserID}
+func (r recordedProcess) getProcess() procfs.Process {
+	return procfs.Process{ID: r.ID, Instance: r.Instance, UserID: r.UserID}
 }
 
 // lockRecords is the directory of records. It does not change after loadLockRecords.
@@ -65,13 +65,13 @@ type formerLock struct {
 	record    lockRecord
 	path      string
 	holder    *lockHolder
-	survivors []process
+	survivors []procfs.Process
 }
 
 // loadLockRecords returns the records of the mount point whose holders still run, and deletes the others.
 func loadLockRecords(config *Config) (records lockRecords, _ error) {
 	name := fmt.Sprintf("%016x", xxh3.HashString(config.Directory))
-	records.directory, records.processSpace = filepath.Join(config.CacheDirectory, lockDirectoryName, name), readProcessSpace()
+	records.directory, records.processSpace = filepath.Join(config.CacheDirectory, lockDirectoryName, name), procfs.ReadProcessSpace()
 	records.spares = spareRecords{filepath.Join(config.CacheDirectory, spareDirectoryName, name), make(chan string, spareRecordCount)}
 	records.spares.reserveFiles()
 	var paths []string
@@ -84,7 +84,7 @@ func loadLockRecords(config *Config) (records lockRecords, _ error) {
 			paths = append(paths, filepath.Join(directory, name.Name()))
 		}
 	}
-	getLineages, inodes := sync.OnceValue(readAllLineages), openInodes{}
+	getLineages, inodes := sync.OnceValue(procfs.ReadAllLineages), procfs.OpenInodes{}
 	for _, path := range paths {
 		former := formerLock{path: path}
 		content, err := os.ReadFile(former.path)
@@ -105,26 +105,15 @@ func loadLockRecords(config *Config) (records lockRecords, _ error) {
 	return records, nil
 }
 
-// readAllLineages returns the lineage of each visible process but this one.
-func readAllLineages() (lineages [][]relative) {
-	names, _ := os.ReadDir("/proc") // Without it, no process can be identified.
-	for _, name := range names {
-		if processID, err := strconv.Atoi(name.Name()); err == nil && processID != os.Getpid() {
-			lineages = append(lineages, readLineage(processID))
-		}
-	}
-	return lineages
-}
-
 // listProcesses returns the running processes that h includes.
-func (h *lockHolder) listProcesses(lineages [][]relative, inodes openInodes) []process {
-	processes := []process{h.locker, h.opener}
+func (h *lockHolder) listProcesses(lineages [][]procfs.Relative, inodes procfs.OpenInodes) []procfs.Process {
+	processes := []procfs.Process{h.locker, h.opener}
 	for _, lineage := range lineages {
 		if h.isAncestorOf(lineage) || h.mayHaveOrphan(lineage, inodes) {
-			processes = append(processes, process{id: lineage[0].ID, instance: findInstance(lineage[0].ID)})
+			processes = append(processes, procfs.IdentifyProcess(lineage[0].ID, 0))
 		}
 	}
-	return slices.DeleteFunc(processes, func(p process) bool { return !p.isRunning() })
+	return slices.DeleteFunc(processes, func(p procfs.Process) bool { return !p.IsRunning() })
 }
 
 // addFormerLocks gives a new volume the former locks of its allocation.
@@ -187,7 +176,7 @@ func (f *fileSystem) removeLockRecord(path string) {
 }
 
 func (f *fileSystem) removeEndedFormerLocks(v *volume) {
-	f.removeFormerLocks(v, func(former *ownedLock) bool { return !slices.ContainsFunc(former.survivors, process.isRunning) })
+	f.removeFormerLocks(v, func(former *ownedLock) bool { return !slices.ContainsFunc(former.survivors, procfs.Process.IsRunning) })
 }
 
 // removeFormerLocks calls isEnded without the mutex. The holder and the survivors of a former lock never change.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // maxFlockedIDs bounds volume.flockedIDs.
@@ -40,7 +42,7 @@ type handleBase struct {
 }
 
 // makeHandleBase needs the mutex.
-func makeHandleBase(n *node, opener process, opened *creation) handleBase {
+func makeHandleBase(n *node, opener procfs.Process, opened *creation) handleBase {
 	found := handleBase{base: n.entry.stamp, opened: opened}
 	if n.entry.isStored() {
 		found.base = cmp.Or(n.volume.bases.findBase(n.getPath(), opener, &n.entry), found.base)
@@ -60,8 +62,8 @@ func (h *fileHandle) recordReadAccess() {
 	if h.isWritable {
 		earlier = n.volume.bases.findBase(n.getPath(), h.opener, &n.entry)
 	}
-	if h.opener.isHidden() {
-		earlier = cmp.Or(n.volume.bases.findOtherHiddenBase(n.getPath(), h.opener.userID, n.entry.stamp), earlier)
+	if h.opener.IsHidden() {
+		earlier = cmp.Or(n.volume.bases.findOtherHiddenBase(n.getPath(), h.opener.UserID, n.entry.stamp), earlier)
 	}
 	// No read of an empty file reaches the mount.
 	if h.base, h.isUnread, h.isSuperseded = n.entry.stamp, true, false; earlier == (stamp{}) || earlier == h.base || n.entry.size == 0 {
@@ -86,7 +88,7 @@ func (n *node) recordRename() {
 		n.renamedAt, n.hasUnresolvedName = time.Now(), true
 	}
 	for _, h := range n.handles {
-		h.hasEarlierName = !h.opener.isHidden()
+		h.hasEarlierName = !h.opener.IsHidden()
 	}
 	n.creation = nil
 }
@@ -99,7 +101,7 @@ func (n *node) isRenameRecent() bool { return time.Since(n.renamedAt) < 2*cacheT
 // So it counts for those of the same process, and for those that were opened or locked only to read.
 // The caller holds the mutex.
 func (n *node) recordPageRead(reader *fileHandle) {
-	if n.isEditedByOtherUser(reader.opener.userID) {
+	if n.isEditedByOtherUser(reader.opener.UserID) {
 		reader.readEdit = n.edit
 	}
 	n.recordPageUse(reader, reader.hasDirectReads)
@@ -112,7 +114,7 @@ func (n *node) recordPageRead(reader *fileHandle) {
 		return
 	}
 	for _, h := range n.handles {
-		isReader := h == reader || h.opener == reader.opener && !h.opener.isHidden()
+		isReader := h == reader || h.opener == reader.opener && !h.opener.IsHidden()
 		if h.isUnread && (isReader || !h.isWritable || h.hasReadLock()) {
 			h.recordRead()
 		}
@@ -143,7 +145,7 @@ func (h *fileHandle) withdrawUnusedBase(isFlock bool) bool {
 	}
 	// No cached read of an empty file reaches the mount.
 	mayHaveRead := !h.hasUnusedBase || n.getSize() == 0 && !h.hasDirectReads
-	if mayHaveRead || h.isUnread || h.opener.isHidden() || !n.entry.isStored() {
+	if mayHaveRead || h.isUnread || h.opener.IsHidden() || !n.entry.isStored() {
 		return false
 	}
 	n.volume.bases.forgetRead(n.getPath(), h.opener, h.base)
@@ -160,7 +162,7 @@ func (h *fileHandle) restoreUnusedBase() {
 
 // recordBackupCreation follows the creation of name in the directory n. Vim opens its file, creates NAME~, copies the file to that,
 // and overwrites it. That read must not advance its base. The caller holds the mutex.
-func (n *node) recordBackupCreation(name string, creator process) {
+func (n *node) recordBackupCreation(name string, creator procfs.Process) {
 	if name, isBackup := strings.CutSuffix(name, "~"); isBackup && n.children[name] != nil {
 		for _, h := range n.children[name].handles {
 			if h.isUnread && h.opener == creator {
@@ -192,7 +194,7 @@ func (f *fileSystem) advanceHandles(n *node, e *edit, previous stamp) {
 	var hasSupersededReader bool
 	for _, h := range n.handles {
 		switch {
-		case h.opener.userID != e.saver.userID:
+		case h.opener.UserID != e.saver.UserID:
 			h.isUnread, h.isSuperseded = h.isReadable && h.isWritable, h.isSuperseded || h.base == previous
 			hasSupersededReader = hasSupersededReader || h.isUnread
 		case h.changedEdit == e && !e.isAppend:
@@ -236,8 +238,8 @@ func (h *fileHandle) isCoordinated() bool {
 }
 
 // countClose precedes the save at a close of h. Editors duplicate descriptors too, so only the closes of a shell count.
-func (f *fileSystem) countClose(h *fileHandle, closer process) {
-	if closer != h.opener || closer.isHidden() || !closer.isShell() {
+func (f *fileSystem) countClose(h *fileHandle, closer procfs.Process) {
+	if closer != h.opener || closer.IsHidden() || !closer.IsShell() {
 		return
 	}
 	f.mutex.Lock()

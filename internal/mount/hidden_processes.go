@@ -2,7 +2,11 @@
 
 package mount
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
+)
 
 // The kernel sends the process ID 0 for all processes outside the mount's PID namespace, so those of one user share one base.
 // A read cannot advance that, because the reader may be a viewer beside an outdated editor. It does so only after a conflict,
@@ -15,21 +19,9 @@ import "slices"
 // maxOwnerBases bounds those of one path, because the mount cannot tell which owners have ended.
 const maxOwnerBases = 32
 
-func (p process) isHidden() bool { return p.id == 0 }
-
-func (p process) isLockOwner() bool { return p.isHidden() && p.instance != 0 }
-
-// withLockOwner returns the zero process unless p is hidden and lockOwner is known.
-func (p process) withLockOwner(lockOwner uint64) process {
-	if !p.isHidden() || lockOwner == 0 {
-		return process{}
-	}
-	return process{instance: lockOwner, userID: p.userID}
-}
-
 // recordHiddenLock follows each grant of l.
 func (t *baseTable) recordHiddenLock(l *ownedLock) {
-	if _, isKnown := t.hiddenLocks[l]; !isKnown && l.wasExclusive && l.holder.locker.isHidden() {
+	if _, isKnown := t.hiddenLocks[l]; !isKnown && l.wasExclusive && l.holder.locker.IsHidden() {
 		t.lockEpoch++
 		t.hiddenLocks[l] = t.lockEpoch
 	}
@@ -38,7 +30,7 @@ func (t *baseTable) recordHiddenLock(l *ownedLock) {
 // precedesLock reports whether a hidden process of the user of b has taken an exclusive lock since b was set, and holds it.
 func (t *baseTable) precedesLock(b *base) bool {
 	for l, epoch := range t.hiddenLocks {
-		if epoch > b.lockEpoch && l.holder.locker.userID == b.holder.userID {
+		if epoch > b.lockEpoch && l.holder.locker.UserID == b.holder.UserID {
 			return true
 		}
 	}
@@ -47,13 +39,13 @@ func (t *baseTable) precedesLock(b *base) bool {
 
 // resistsRead reports whether own, which may be nil, is a shared base that a read of another version must leave.
 func (t *baseTable) resistsRead(own *base) bool {
-	return own != nil && own.holder.isHidden() && !own.isHint && own.stamp != unknownBase && !t.precedesLock(own)
+	return own != nil && own.holder.IsHidden() && !own.isHint && own.stamp != unknownBase && !t.precedesLock(own)
 }
 
 // findOtherHiddenBase returns a base other than current that some hidden process of userID has, or zero.
 func (t *baseTable) findOtherHiddenBase(path string, userID uint32, current stamp) stamp {
 	for _, b := range t.getBases(path) {
-		if b.holder.isHidden() && b.holder.userID == userID && !b.isHint && b.stamp != current {
+		if b.holder.IsHidden() && b.holder.UserID == userID && !b.isHint && b.stamp != current {
 			return b.stamp
 		}
 	}
@@ -61,8 +53,8 @@ func (t *baseTable) findOtherHiddenBase(path string, userID uint32, current stam
 }
 
 // findOwnerBase returns zero if only the shared base applies.
-func (t *baseTable) findOwnerBase(path string, owner process) stamp {
-	if owner.isLockOwner() {
+func (t *baseTable) findOwnerBase(path string, owner procfs.Process) stamp {
+	if owner.IsLockOwner() {
 		if own := findBaseOf(t.getBases(path), t.getHolder(owner)); own != nil && !t.precedesLock(own) {
 			return own.stamp
 		}
@@ -71,11 +63,11 @@ func (t *baseTable) findOwnerBase(path string, owner process) stamp {
 }
 
 // recordOwnerRead follows a close by owner of a handle that has read seen.
-func (t *baseTable) recordOwnerRead(path string, owner process, seen stamp) {
+func (t *baseTable) recordOwnerRead(path string, owner procfs.Process, seen stamp) {
 	reader := t.getHolder(owner)
 	t.updateBases(path, func(bases []base) []base {
 		*takeBaseOf(&bases, reader) = base{holder: reader, stamp: seen, hasRead: true, lockEpoch: t.lockEpoch}
-		if index := slices.IndexFunc(bases, func(b base) bool { return b.holder.isLockOwner() }); len(bases) > maxOwnerBases {
+		if index := slices.IndexFunc(bases, func(b base) bool { return b.holder.IsLockOwner() }); len(bases) > maxOwnerBases {
 			return slices.Delete(bases, index, index+1)
 		}
 		return bases
@@ -83,25 +75,25 @@ func (t *baseTable) recordOwnerRead(path string, owner process, seen stamp) {
 }
 
 // recordHiddenConflict follows a refused change by p, which may have been owner. The next read then gives the shared base.
-func (t *baseTable) recordHiddenConflict(path string, p, owner process) {
-	if !p.isHidden() {
+func (t *baseTable) recordHiddenConflict(path string, p, owner procfs.Process) {
+	if !p.IsHidden() {
 		return
 	}
 	shared := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		own := takeBaseOf(&bases, shared)
 		own.stamp, own.isHint, own.isSaver = unknownBase, false, false
-		return slices.DeleteFunc(bases, func(b base) bool { return owner.isLockOwner() && b.holder.process == owner })
+		return slices.DeleteFunc(bases, func(b base) bool { return owner.IsLockOwner() && b.holder.Process == owner })
 	})
 }
 
 // recordOwnerClose precedes the save at a close of h by owner, which is zero unless the process is hidden. The caller holds the mutex.
-func (h *fileHandle) recordOwnerClose(owner process) {
+func (h *fileHandle) recordOwnerClose(owner procfs.Process) {
 	n := h.node
-	if !owner.isLockOwner() {
+	if !owner.IsLockOwner() {
 		return
 	}
-	if e := n.edit; e != nil && h.changedEdit == e && !e.lockOwner.isLockOwner() {
+	if e := n.edit; e != nil && h.changedEdit == e && !e.lockOwner.IsLockOwner() {
 		e.lockOwner = owner
 	}
 	// The late close of an earlier version must undo neither a reload nor this mount's save by rename.

@@ -6,6 +6,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // A file that was opened before and after another mount's save has two inodes in the kernel. A lock gives both the same version,
@@ -15,7 +17,7 @@ import (
 const invalidationTimeout = 5 * time.Second
 
 // hasEarlierHandle reports whether opener has another version of the file n open. The caller holds the mutex.
-func (n *node) hasEarlierHandle(opener process) bool {
+func (n *node) hasEarlierHandle(opener procfs.Process) bool {
 	isOwn := func(h *fileHandle) bool { return h.opener == opener }
 	isOwnAndJoined := func(h *fileHandle) bool { return isOwn(h) && h.kernelNode != n }
 	return slices.ContainsFunc(n.handles, isOwnAndJoined) || slices.ContainsFunc(n.parent.detachedFiles, func(earlier *node) bool {

@@ -70,7 +70,7 @@ func (f *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, o
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, directory *node) error {
 		var l *listing
 		f.runLocked(func() { l = f.listingHandles[in.Fh] })
-		f.threads.updateThread(in.Pid, func(sender *thread) { sender.repeatedStat = reopening{} })
+		f.threads.UpdateThread(in.Pid, func(sender *thread) { sender.repeatedStat = reopening{} })
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if in.Offset == 0 || l.localNames == nil {

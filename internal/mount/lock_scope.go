@@ -82,5 +82,5 @@ func (l *ownedLock) mayGuard(other *node) bool {
 // another program's unfinished save. The caller holds the mutex.
 func (l *ownedLock) isOnlyReaderOf(locked *node) bool {
 	e := locked.edit
-	return e != nil && !l.wasExclusive && !e.isAppend && !e.fencingLocks[l] && !l.holder.isCaller(e.saver) && !e.writers[l.holder.locker.id]
+	return e != nil && !l.wasExclusive && !e.isAppend && !e.fencingLocks[l] && !l.holder.isCaller(e.saver) && !e.writers[l.holder.locker.ID]
 }

@@ -332,7 +332,7 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 func (n *node) isEditReadWithoutSave(handles []*fileHandle) bool {
 	e := n.edit
 	return e != nil && slices.ContainsFunc(handles, func(h *fileHandle) bool { return h.isReadable }) &&
-		!slices.ContainsFunc(handles, func(h *fileHandle) bool { return e.saver == h.opener || e.writers[h.opener.id] })
+		!slices.ContainsFunc(handles, func(h *fileHandle) bool { return e.saver == h.opener || e.writers[h.opener.ID] })
 }
 
 // expireReplacedName ends the kernel's caching of the name of n if that is now current, another file.

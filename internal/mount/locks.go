@@ -17,6 +17,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -60,7 +61,7 @@ type ownedLock struct {
 	// recordMutex is held while the record is written.
 	recordMutex sync.Mutex
 	// survivors are the processes that held a former lock when this mount started.
-	survivors []process
+	survivors []procfs.Process
 }
 
 func convertLockRange(lock *fuse.FileLock) history.LockRange {
@@ -68,10 +69,10 @@ func convertLockRange(lock *fuse.FileLock) history.LockRange {
 }
 
 // newLock returns a lock that holds nothing. The caller holds the mutex.
-func newLock(n *node, key lockKey, locker process, onLost func()) *engine.Lock {
+func newLock(n *node, key lockKey, locker procfs.Process, onLost func()) *engine.Lock {
 	v := n.volume
 	return v.Handle.NewLock(engine.LockOptions{
-		Allocation: v.Allocation, FileID: key.fileID, Path: n.getPath(), ProcessID: uint32(locker.id), IsByteRange: key.isByteRange,
+		Allocation: v.Allocation, FileID: key.fileID, Path: n.getPath(), ProcessID: uint32(locker.ID), IsByteRange: key.isByteRange,
 		Timeout: v.Timeout, OnLost: onLost,
 	})
 }
@@ -132,7 +133,7 @@ func (f *fileSystem) GetLk(interrupted <-chan struct{}, in *fuse.LkIn, out *fuse
 			if key := makeLockKey(n, in); n.volume.locks[key] != nil {
 				l = n.volume.locks[key].Lock
 			} else {
-				l = newLock(n, key, process{}, nil)
+				l = newLock(n, key, procfs.Process{}, nil)
 			}
 		})
 		holder, err := l.FindLiveConflict(ctx, convertLockRange(&in.Lk))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -26,7 +27,7 @@ const maxNameLength = 255
 
 // Lookup lets the kernel cache only the names of directories. It reads no content, because the kernel holds the directory's lock.
 func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	defer f.threads.updateThread(header.Pid, func(sender *thread) {
+	defer f.threads.UpdateThread(header.Pid, func(sender *thread) {
 		sender.lastLookup = resolvedName{out.NodeId, header.NodeId, name}
 		sender.reopening.recordLookup(out.NodeId)
 		sender.repeatedStat.recordLookup(out.NodeId)
@@ -42,7 +43,7 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return nil
 		}
 		defer recordDuration(&f.metrics.lookupLatency, time.Now())
-		var sender process
+		var sender procfs.Process
 		var mayHaveEdit bool
 		if f.runLocked(func() {
 			isEdited := func(child *node) bool { return child != nil && child.name == name && child.edit != nil }
@@ -65,7 +66,7 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return f.lookUpSnapshotDirectory(parent, name, out)
 		}
 		// Only the creation itself gets an errOutdatedNode that the kernel repeats, and its repetition finds the name.
-		if errors.Is(err, errOutdatedNode) && isCreatingName(header.Pid, name) {
+		if errors.Is(err, errOutdatedNode) && procfs.IsCreatingName(header.Pid, name) {
 			return syscall.ENOENT
 		}
 		return err

@@ -264,9 +264,9 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 			deleted := new(n.entry)
 			deleted.content, deleted.attributes, deleted.version = nil, nil, result.Version-1
 			// A process that has seen the file deletes it knowingly, and its user's own change is no overlap.
-			isOwn := v.bases.isSavedByUser(path, sender.userID, n.entry.stamp) ||
-				findExtendedVersion(v.bases.getBases(path), sender.userID, &n.entry) != n.entry.fileVersion
-			if isOwn || v.bases.findBase(path, sender, &n.entry) != (stamp{}) || sender.isHidden() {
+			isOwn := v.bases.isSavedByUser(path, sender.UserID, n.entry.stamp) ||
+				findExtendedVersion(v.bases.getBases(path), sender.UserID, &n.entry) != n.entry.fileVersion
+			if isOwn || v.bases.findBase(path, sender, &n.entry) != (stamp{}) || sender.IsHidden() {
 				deleted = nil
 			}
 			v.bases.getHolder(sender).recordDeletion(makePathKey(path), deleted)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"io/fs"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // unknownSize is no file's size.
@@ -80,7 +82,7 @@ type node struct {
 	// writerLockedIDs are the files that the last writer had locked.
 	writerLockedIDs []uint64
 	// savingOwner is the edit.lockOwner of the last save.
-	savingOwner process
+	savingOwner procfs.Process
 	// copiedStamp is the content that a refused rename has kept as a conflict copy.
 	copiedStamp stamp
 }

@@ -15,11 +15,12 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // fileHandle is one open file description.
 type fileHandle struct {
-	opener                 process
+	opener                 procfs.Process
 	isReadable, isWritable bool
 	// kernelNode is the inode that the kernel has opened.
 	kernelNode *node
@@ -114,11 +115,11 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 			return errOutdatedNode
 		}
 		// copy_file_range and sendfile end at the kernel's size without asking. The lookup of the repetition sets it.
-		if isRead && n.hasOutdatedSize && n.shownSize != n.getSize() && !refused.isRepeatedBy(n) && !opener.isHidden() {
+		if isRead && n.hasOutdatedSize && n.shownSize != n.getSize() && !refused.isRepeatedBy(n) && !opener.IsHidden() {
 			return errOutdatedNode
 		}
 		// A read gives a base for the name that its program has opened, which the repetition resolves again.
-		isResolved := !isRead || opener.isHidden() || lastLookup == resolvedName{n.id, n.parent.id, n.name}
+		isResolved := !isRead || opener.IsHidden() || lastLookup == resolvedName{n.id, n.parent.id, n.name}
 		if !isResolved && n.isRenameRecent() && !refused.isRepeatedBy(n) {
 			return errOutdatedNode
 		}
@@ -151,7 +152,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 }
 
 // addHandle needs the mutex.
-func (f *fileSystem) addHandle(n *node, opener process, flags uint32, hasEarlierName bool, out *fuse.OpenOut) *fileHandle {
+func (f *fileSystem) addHandle(n *node, opener procfs.Process, flags uint32, hasEarlierName bool, out *fuse.OpenOut) *fileHandle {
 	opened := &creation{startedAt: time.Now(), minVersion: n.entry.version}
 	h := &fileHandle{node: n, kernelNode: n.getKernelNode(), opener: opener, handleBase: makeHandleBase(n, opener, opened)}
 	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
@@ -169,7 +170,7 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, hasEarlier
 	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	mayNeedBranch := n.trunk != nil || h.isWritable && (n.hasOtherWriter(opener.userID) || n.hasOtherAppender(opener))
+	mayNeedBranch := n.trunk != nil || h.isWritable && (n.hasOtherWriter(opener.UserID) || n.hasOtherAppender(opener))
 	// The mount must see the first read of a writer, which the pages of another process would hide.
 	hasUnreadWriter := slices.ContainsFunc(n.handles, func(other *fileHandle) bool {
 		return other.isWritable && other.isUnread && other.opener != opener
@@ -220,7 +221,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		var inheritedFailure syscall.Errno
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND|syscall.O_TRUNC) == syscall.O_APPEND {
 			f.runLocked(func() {
-				inheritedFailure = parent.volume.bases.findLostChange(parent.getPath()+name, opener.userID, stamp{})
+				inheritedFailure = parent.volume.bases.findLostChange(parent.getPath()+name, opener.UserID, stamp{})
 			})
 		}
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {

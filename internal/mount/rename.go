@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -26,7 +27,7 @@ type rename struct {
 	newParent  *node
 	newName    string
 	mayReplace bool
-	sender     process
+	sender     procfs.Process
 	// checksBases makes the rename conditional on the sender's base of each path.
 	checksBases bool
 	// isTargetDeleted replaces the target's base by the condition that it is still absent.
@@ -72,7 +73,7 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 // saveSource makes a rename before the close replace the target by content, and not by an empty file.
 // It does not replace stored content by an edit that another process has yet to finish.
 func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
-	var writer *process
+	var writer *procfs.Process
 	f.runLocked(func() {
 		if n := r.source; n.entry.size > 0 && n.edit != nil && n.edit.saver != r.sender && !n.isEditAbandoned() {
 			writer = &r.sender
@@ -86,7 +87,7 @@ func (f *fileSystem) checkSource(r *rename) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	bases, path := &r.source.volume.bases, r.source.getPath()
-	switch failure := bases.findFailure(path, r.sender.userID, &r.source.entry); {
+	switch failure := bases.findFailure(path, r.sender.UserID, &r.source.entry); {
 	case failure == 0 || r.source.edit != nil:
 		return nil
 	case failure == syscall.ESTALE:
@@ -127,8 +128,8 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 			found = *deleted
 		}
 		isChecked = r.mayReplace && opened != nil && r.findTargetBase(path, &found) == stamp{}
-		isSeen = v.bases.isSavedByUser(path, r.sender.userID, found.stamp)
-		changeVersion = findExtendedVersion(v.bases.getBases(path), r.sender.userID, &found)
+		isSeen = v.bases.isSavedByUser(path, r.sender.UserID, found.stamp)
+		changeVersion = findExtendedVersion(v.bases.getBases(path), r.sender.UserID, &found)
 	})
 	if r.replaced = nil; !isChecked || !found.fileType.IsRegular() {
 		return nil
@@ -412,7 +413,7 @@ func (r *rename) applyFileRename(result *history.Result) {
 	source.entry.attributes = r.findInheritedAttributes().applyTo(source.entry.attributes)
 	if r.target != nil {
 		// Another user's writes to the replaced file become a conflict copy.
-		r.target.isUnlinked = !r.target.hasOtherWriter(r.sender.userID)
+		r.target.isUnlinked = !r.target.hasOtherWriter(r.sender.UserID)
 	}
 	r.moveSource(result)
 	source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(source.getPath()), nil)
@@ -472,7 +473,7 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 		r.source.volume.recordDirectoryRename(renamed)
 	})
 	if hasUnknownVersions {
-		f.readMovedVersions(ctx, r.source.volume, renamed, r.sender.userID)
+		f.readMovedVersions(ctx, r.source.volume, renamed, r.sender.UserID)
 	}
 	switch {
 	case errors.Is(err, engine.ErrPathAbsent):

@@ -12,6 +12,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 const (
@@ -62,18 +63,18 @@ func (f *fileSystem) serveRequest(
 	threadID, n := header.Pid, f.getUserNode(header.NodeId, header.Uid)
 	// A write may read its buffer from a mapping. Threads outside the mount's PID namespace all have ID 0.
 	if header.Opcode != readOpcode && header.Opcode != writeOpcode && threadID != 0 {
-		f.threads.updateThread(threadID, func(sender *thread) { sender.callCount++ })
+		f.threads.UpdateThread(threadID, func(sender *thread) { sender.callCount++ })
 	}
-	delay, signals := interruptDelay, uint64(interruptingSignals)
+	delay, signals := interruptDelay, uint64(procfs.InterruptingSignals)
 	if header.Opcode == waitingLockOpcode {
-		delay, signals = signalPollInterval, lockInterruptingSignals
+		delay, signals = signalPollInterval, procfs.LockInterruptingSignals
 	}
 	defer time.AfterFunc(delay, func() {
 		waitForInterruption(ctx, interrupted, threadID, signals)
 		cancel()
 	}).Stop()
 	var err error
-	switch ctx := withSender(ctx, func() process { return f.threads.findProcess(header) }); header.Opcode {
+	switch ctx := withSender(ctx, func() procfs.Process { return f.threads.findProcess(header) }); header.Opcode {
 	case unlinkOpcode, renameOpcode, flaggedRenameOpcode:
 		err = f.runPathCall(header, func() error { return handle(ctx, n) })
 	default:
@@ -95,20 +96,20 @@ func (f *fileSystem) serveRequest(
 // If none arrives, the thread's next call of that kind is refused instead, and then runs as its own repetition.
 func (f *fileSystem) runPathCall(header *fuse.InHeader, call func() error) error {
 	var isRepeated bool
-	f.threads.updateThread(header.Pid, func(sender *thread) { isRepeated, sender.refusedOpcode = sender.refusedOpcode == header.Opcode, 0 })
+	f.threads.UpdateThread(header.Pid, func(sender *thread) { isRepeated, sender.refusedOpcode = sender.refusedOpcode == header.Opcode, 0 })
 	if isRepeated {
 		return errConflict
 	}
 	err := call()
 	if errors.Is(err, errConflict) {
-		f.threads.updateThread(header.Pid, func(sender *thread) { sender.refusedOpcode = header.Opcode })
+		f.threads.UpdateThread(header.Pid, func(sender *thread) { sender.refusedOpcode = header.Opcode })
 	}
 	return err
 }
 
 // waitForInterruption polls, because the kernel announces only the first signal, which may be one that ends nothing.
 func waitForInterruption(ctx context.Context, interrupted <-chan struct{}, threadID uint32, signals uint64) {
-	for isWaiting := wait.ReceiveSignal(ctx, interrupted); isWaiting && !hasInterruptingSignal(threadID, signals); {
+	for isWaiting := wait.ReceiveSignal(ctx, interrupted); isWaiting && !procfs.HasInterruptingSignal(threadID, signals); {
 		isWaiting = wait.Sleep(ctx, signalPollInterval)
 	}
 }

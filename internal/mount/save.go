@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 // Flush runs at each close of a descriptor, also of a shell's or a child's copy. So it saves only for a process that has written.
@@ -18,7 +19,7 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		var saveErr error
 		h := f.getHandle(in.Fh)
-		f.runLocked(func() { h.recordOwnerClose(h.opener.withLockOwner(in.LockOwner)) })
+		f.runLocked(func() { h.recordOwnerClose(h.opener.WithLockOwner(in.LockOwner)) })
 		if h.isWritable {
 			closer := f.threads.findProcess(&in.InHeader)
 			f.countClose(h, closer)
@@ -40,7 +41,7 @@ func (f *fileSystem) Fsync(interrupted <-chan struct{}, in *fuse.FsyncIn) fuse.S
 }
 
 // saveHandle is saveFile for the node of h.
-func (f *fileSystem) saveHandle(ctx context.Context, h *fileHandle, writer *process) error {
+func (f *fileSystem) saveHandle(ctx context.Context, h *fileHandle, writer *procfs.Process) error {
 	for {
 		n := f.getHandleNode(h)
 		if err := f.saveFile(ctx, n, h, writer); err != nil || f.getHandleNode(h) == n {
@@ -51,7 +52,7 @@ func (f *fileSystem) saveHandle(ctx context.Context, h *fileHandle, writer *proc
 
 // saveFile saves the edit of n, if it has one that writer has changed. A nil writer matches any edit.
 // It also reports an earlier failure to h, unless that is nil. If ctx ends first, the save continues.
-func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, writer *process) error {
+func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, writer *procfs.Process) error {
 	var failure error
 	needsSave := func() bool {
 		f.mutex.Lock()
@@ -66,7 +67,7 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 		if h != nil && (h.hasWritten || h.mayHaveRefusedWrites()) {
 			failure = n.failure
 		}
-		return n.edit != nil && (writer == nil || n.edit.writers[writer.id])
+		return n.edit != nil && (writer == nil || n.edit.writers[writer.ID])
 	}
 	// The first check spares a child process the wait for its parent's save.
 	if !needsSave() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -20,7 +21,7 @@ const maxUncertainSaves, maxUncertainAttempts = 10_000, 64
 
 // uncertainSave is the attempts of one process to replace one version. fileSystem.mutex guards it.
 type uncertainSave struct {
-	saver    process
+	saver    procfs.Process
 	replaced stamp
 	attempts []saveAttempt
 	// applied is zero until an attempt is found to be stored.
@@ -42,7 +43,7 @@ func (a saveAttempt) matchesWrite(found *entry) bool {
 }
 
 // addSaveAttempt needs the mutex.
-func (v *volume) addSaveAttempt(path string, saver process, replaced stamp, attempt saveAttempt) *uncertainSave {
+func (v *volume) addSaveAttempt(path string, saver procfs.Process, replaced stamp, attempt saveAttempt) *uncertainSave {
 	save := v.uncertainSaves[path]
 	if save == nil || save.saver != saver || save.replaced.contentVersion != replaced.contentVersion {
 		if len(v.uncertainSaves) >= maxUncertainSaves {
@@ -133,7 +134,7 @@ func (f *fileSystem) adoptUncertainSave(ctx context.Context, n *node) error {
 	defer f.mutex.Unlock()
 	if e := n.edit; err == nil && found.isStored() && found.stamp == save.applied {
 		for _, h := range n.handles {
-			if h.base == n.entry.stamp && h.opener.userID == e.saver.userID {
+			if h.base == n.entry.stamp && h.opener.UserID == e.saver.UserID {
 				h.base = found.stamp
 			}
 		}

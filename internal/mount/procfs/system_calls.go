@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package procfs
 
 import (
 	"encoding/binary"
@@ -63,9 +63,9 @@ func readMemory(threadID uint32, address uint64, size int) []byte {
 	return data[:readCount]
 }
 
-// isCreatingName reports whether a lookup of name is known to be the last one of a mkdir, symlink or mknod.
+// IsCreatingName reports whether a lookup of name is known to be the last one of a mkdir, symlink or mknod.
 // The kernel does not repeat those calls if that lookup fails.
-func isCreatingName(threadID uint32, name string) bool {
+func IsCreatingName(threadID uint32, name string) bool {
 	pathIndexes := map[uint64]int{unix.SYS_MKDIRAT: 1, unix.SYS_SYMLINKAT: 2, unix.SYS_MKNODAT: 1}
 	if runtime.GOARCH == "amd64" {
 		pathIndexes[mkdirNumber], pathIndexes[symlinkNumber], pathIndexes[mknodNumber] = 0, 1, 0
@@ -80,8 +80,8 @@ func isCreatingName(threadID uint32, name string) bool {
 	return slices.Index(names, name) == len(names)-1
 }
 
-// readWriteLength returns the number of bytes that a thread has passed to its current write or writev, or 0 if that is unknown.
-func readWriteLength(threadID uint32) (length uint64) {
+// ReadWriteLength returns the number of bytes that a thread has passed to its current write or writev, or 0 if that is unknown.
+func ReadWriteLength(threadID uint32) (length uint64) {
 	switch call, isKnown := readSystemCall(threadID); {
 	case !isKnown:
 	case call.number == unix.SYS_WRITE, call.number == unix.SYS_PWRITE64:

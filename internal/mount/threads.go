@@ -1,0 +1,36 @@
+//go:build linux
+
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/mount/procfs"
+)
+
+// thread is what the mount remembers between the requests of one thread.
+type thread struct {
+	reopening  reopening
+	lastLookup resolvedName
+	// refusedOpcode, unless 0, is that of a call with a conflict, whose repetition has not arrived yet.
+	refusedOpcode uint32
+	// callCount is the number of requests that cannot be a part of a write.
+	callCount uint64
+	// statNodeIDs are the cached names that have had an exact stat since firstStatAt.
+	statNodeIDs  []uint64
+	repeatedStat reopening
+	firstStatAt  time.Time
+}
+
+type threadTable struct{ procfs.ThreadTable[thread] }
+
+func (t *threadTable) getCallCount(threadID uint32) (callCount uint64) {
+	t.UpdateThread(threadID, func(sender *thread) { callCount = sender.callCount })
+	return callCount
+}
+
+func (t *threadTable) findProcess(header *fuse.InHeader) procfs.Process {
+	return t.FindProcess(header.Pid, header.Uid)
+}
