@@ -11,6 +11,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // lookUpAllocation is Lookup in the directory of all allocations.
@@ -26,7 +27,7 @@ func (f *fileSystem) lookUpAllocation(ctx context.Context, root *node, name stri
 		return err
 	}
 	f.fillVolumeEntry(v, root, name, out)
-	out.SetEntryTimeout(cacheTimeout)
+	out.SetEntryTimeout(tree.CacheTimeout)
 	return nil
 }
 
@@ -42,9 +43,9 @@ func (f *fileSystem) isKeyRevoked(ctx context.Context) bool {
 func (f *fileSystem) fillVolumeEntry(v *volume, parent *node, name string, out *fuse.EntryOut) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	child := parent.children[name]
-	if child == nil || child.volume.Allocation != v.Allocation || child.volume.inodeMask != v.inodeMask {
-		child = f.addNode(v, parent, name, f.makeImplicitDirectory(v.prefix))
+	child := parent.getChild(name)
+	if child == nil || child.volume.Allocation != v.Allocation || child.volume.InodeMask != v.InodeMask {
+		child = f.addNode(v, parent, name, f.tree.MakeImplicitDirectory(v.Prefix))
 	}
 	f.fillEntry(child, out, false)
 }
@@ -55,8 +56,8 @@ func (f *fileSystem) listAllocations(ctx context.Context) (names []listedName, e
 		if err != nil {
 			return nil, engine.TranslateError(err)
 		}
-		root := f.makeImplicitDirectory("")
-		names = append(names, listedName{name: allocation.Name, inode: root.fileID ^ makeInodeMask(allocation.Name), entry: root})
+		root := f.tree.MakeImplicitDirectory("")
+		names = append(names, listedName{name: allocation.Name, inode: root.FileID ^ tree.MakeInodeMask(allocation.Name), entry: root})
 	}
 	return names, nil
 }

@@ -17,12 +17,12 @@ import (
 )
 
 const (
-	// appendDelay is how long appended bytes wait for a close. With cacheTimeout, other mounts see them within 5 s.
+	// appendDelay is how long appended bytes wait for a close. With CacheTimeout, other mounts see them within 5 s.
 	appendDelay = 2 * time.Second
 	// A save waits for the remainder of a write until none has arrived for remainderTimeout, and at most for maxSplitDelay.
 	remainderTimeout = time.Second
 	maxSplitDelay    = 10 * time.Second
-	// These replace them for a splitWrite with isUnlikely. With appendDelay and cacheTimeout, other mounts still see it within 5 s.
+	// These replace them for a splitWrite with isUnlikely. With appendDelay and CacheTimeout, other mounts still see it within 5 s.
 	unlikelyRemainderTimeout = 250 * time.Millisecond
 	maxUnlikelySplitDelay    = 1500 * time.Millisecond
 )
@@ -183,7 +183,7 @@ func (f *fileSystem) publishAppends(n *node, e *edit) {
 func (f *fileSystem) publishReadAppends(ctx context.Context, n *node, end int64) error {
 	var isNeeded bool
 	isRead := func() {
-		isNeeded = n.edit != nil && n.edit.isAppend && min(end, n.edit.size) > n.entry.size && !n.isUnlinked
+		isNeeded = n.edit != nil && n.edit.isAppend && min(end, n.edit.size) > n.Entry.Size && !n.IsUnlinked
 	}
 	if f.runLocked(isRead); !isNeeded {
 		return nil
@@ -209,7 +209,7 @@ func (f *fileSystem) publishReadAppends(ctx context.Context, n *node, end int64)
 func (f *fileSystem) commitAppend(ctx context.Context, n *node) error {
 	v, e := n.volume, n.edit
 	file := engine.LockOptions{Allocation: v.Allocation, Timeout: v.Timeout}
-	f.runLocked(func() { file.FileID, file.Path = n.entry.fileID, n.getPath() })
+	f.runLocked(func() { file.FileID, file.Path = n.Entry.FileID, n.GetPath() })
 	err := v.Handle.RepeatAppend(ctx, file, func(ticket *engine.AppendTicket) error {
 		e.ticket = ticket
 		defer func() { e.ticket = nil }()
@@ -225,17 +225,17 @@ func (f *fileSystem) commitAppend(ctx context.Context, n *node) error {
 
 // rebaseAppend moves the edit of n to the end of its file's current version. It returns engine.ErrConditionFailed if the name has another.
 func (f *fileSystem) rebaseAppend(ctx context.Context, n *node) (hasChanged bool, _ error) {
-	current, err := f.readOwnName(ctx, n)
+	current, err := n.ReadOwnName(ctx)
 	if err != nil {
 		return false, err
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
-	case current.fileID != n.entry.fileID:
+	case current.FileID != n.Entry.FileID:
 		return false, engine.ErrConditionFailed
-	case current.stamp == n.entry.stamp:
-		n.updateEntry(&current)
+	case current.Stamp == n.Entry.Stamp:
+		n.UpdateEntry(&current)
 		return false, nil
 	default:
 		n.adoptVersion(&current)

@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -16,6 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -74,19 +74,9 @@ func getUnixType(fileType fs.FileMode) uint32 {
 	}
 }
 
-func (n *node) getInode() uint64 {
-	if n.volume == nil && n.parent != nil {
-		return n.entry.fileID ^ n.parent.volume.inodeMask
-	}
-	if n.volume == nil {
-		return fuse.FUSE_ROOT_ID
-	}
-	return cmp.Or(n.substituteID, n.volume.shownIDs[n.entry.fileID].fileID, n.entry.fileID) ^ n.volume.inodeMask
-}
-
 func (n *node) getSize() int64 {
 	if n.edit == nil {
-		return n.entry.size
+		return n.Entry.Size
 	}
 	return n.edit.size
 }
@@ -94,20 +84,20 @@ func (n *node) getSize() int64 {
 // getAttributes includes the unsaved changes, apart from the modification time.
 func (n *node) getAttributes() map[string]string {
 	if n.edit == nil {
-		return n.entry.attributes
+		return n.Entry.Attributes
 	}
-	return n.edit.attributes.applyTo(n.entry.attributes)
+	return n.edit.attributes.applyTo(n.Entry.Attributes)
 }
 
 func (n *node) getMetadata() posixattr.Metadata {
-	metadata := posixattr.Decode(n.entry.suffix, n.entry.size, n.getAttributes())
+	metadata := posixattr.Decode(n.Entry.Suffix, n.Entry.Size, n.getAttributes())
 	if !metadata.HasMode {
-		metadata.Mode = n.fileType | defaultPermissions[n.fileType]
+		metadata.Mode = n.FileType | defaultPermissions[n.FileType]
 	}
 	if n.edit != nil {
 		metadata.ModTime = n.edit.modTime
 	} else if metadata.ModTime.IsZero() {
-		metadata.ModTime = n.entry.contentTime
+		metadata.ModTime = n.Entry.ContentTime
 	}
 	return metadata
 }
@@ -117,30 +107,30 @@ func (f *fileSystem) fillAttributes(n *node, out *fuse.Attr) {
 	metadata, size := n.getMetadata(), n.getSize()
 	n.shownSize = size
 	*out = fuse.Attr{
-		Ino: n.getInode(), Size: uint64(size), Blocks: uint64(size+sectorSize-1) / sectorSize, Blksize: preferredIOSize,
-		Mode: getUnixType(n.fileType) | uint32(metadata.Mode.Perm()), Nlink: 1, Owner: f.owner,
+		Ino: n.GetInode(), Size: uint64(size), Blocks: uint64(size+sectorSize-1) / sectorSize, Blksize: preferredIOSize,
+		Mode: getUnixType(n.FileType) | uint32(metadata.Mode.Perm()), Nlink: 1, Owner: f.owner,
 	}
-	if n.isUnlinked {
+	if n.IsUnlinked {
 		out.Nlink = 0
 	}
-	modTime, changeTime := n.applyNameChanges(metadata.ModTime, n.entry.changeTime)
+	modTime, changeTime := n.ApplyNameChanges(metadata.ModTime, n.Entry.ChangeTime)
 	out.SetTimes(&modTime, &modTime, &changeTime)
 }
 
-// refreshIfExpired reads n again if its entry is older than cacheTimeout. A file with unsaved changes waits for no quorum.
+// refreshIfExpired reads n again if its entry is older than CacheTimeout. A file with unsaved changes waits for no quorum.
 func (f *fileSystem) refreshIfExpired(ctx context.Context, n *node) error {
 	var isExpired, isUnnamed bool
 	if f.runLocked(func() { isExpired = n.edit == nil && n.getRemainingTimeout() == 0 }); !isExpired {
 		return nil
 	}
 	err := f.refreshNode(ctx, n, false)
-	if f.runLocked(func() { isUnnamed = !n.isAttached() && n.isSubdirectory() && !n.isUnlinked }); isUnnamed && err == nil {
-		return f.refuseCachedName(n)
+	if f.runLocked(func() { isUnnamed = !n.IsAttached() && n.IsSubdirectory() && !n.IsUnlinked }); isUnnamed && err == nil {
+		return n.RefuseCachedName()
 	}
-	if f.runLocked(func() { isUnnamed = !n.isAttached() && n.isUnusedFile() }); isUnnamed && err == nil {
+	if f.runLocked(func() { isUnnamed = !n.IsAttached() && n.isUnusedFile() }); isUnnamed && err == nil {
 		var isCurrent bool
 		if isCurrent, err = f.refreshUnnamedFile(ctx, n); err == nil && !isCurrent {
-			return f.refuseCachedName(n)
+			return n.RefuseCachedName()
 		}
 	}
 	return err
@@ -152,14 +142,14 @@ func (f *fileSystem) fillAttributeReply(n *node, out *fuse.AttrOut) {
 	f.fillAttributes(n, &out.Attr)
 	out.SetTimeout(n.getAttributeTimeout())
 	// A working directory needs no name.
-	if n.fileType.IsDir() && n.volume != nil && out.Timeout() > 0 {
-		n.recordCachedAttributes()
+	if n.FileType.IsDir() && n.volume != nil && out.Timeout() > 0 {
+		n.RecordCachedAttributes()
 	}
 }
 
 func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
-		if in.Flags()&fuse.FUSE_GETATTR_FH != 0 && n.fileType.IsRegular() {
+		if in.Flags()&fuse.FUSE_GETATTR_FH != 0 && n.FileType.IsRegular() {
 			n = f.getHandleNode(f.getHandle(in.Fh()))
 		}
 		defer f.fillAttributeReply(n, out)
@@ -169,7 +159,7 @@ func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, ou
 		if err := f.refreshIfExpired(ctx, n); err != nil {
 			return err
 		}
-		f.compareListing(ctx, n)
+		n.CompareListing(ctx)
 		return nil
 	})
 }
@@ -193,14 +183,14 @@ func (f *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, ou
 			changes[posixattr.ModTimeKey] = new(posixattr.FormatTime(modTime))
 		}
 		if mode, hasMode := in.GetMode(); hasMode {
-			changes[posixattr.ModeKey] = new(posixattr.FormatMode(n.fileType | fs.FileMode(mode).Perm()))
+			changes[posixattr.ModeKey] = new(posixattr.FormatMode(n.FileType | fs.FileMode(mode).Perm()))
 		}
 		if len(changes) == 0 {
 			return nil
 		}
 		err := f.changeAttributes(ctx, n, &in.InHeader, changes)
 		if err == nil && changes[posixattr.ModTimeKey] != nil {
-			f.runLocked(func() { delete(n.volume.directoryTimes.changes, n.getInode()) })
+			f.runLocked(n.ForgetNameChanges)
 		}
 		return err
 	})
@@ -219,17 +209,17 @@ func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse
 	var isLocal, isOpen, isOutdated bool
 	// Without a descriptor, the call has used a cached name.
 	if f.runLocked(func() { isOutdated = n.isDroppedCreation() && len(n.handles) == 0 && len(n.branches) == 0 }); isOutdated {
-		return errOutdatedNode
+		return tree.ErrOutdatedNode
 	}
 	if f.runLocked(func() { isLocal, isOpen = n.changeAttributesLocally(sender, changes), len(n.handles) > 0 }); isLocal {
 		return nil
 	}
 	err := f.commitAttributes(ctx, n, changes, isOpen)
-	if hasOtherAttributes(err) {
+	if tree.HasOtherAttributes(err) {
 		err = f.commitAttributes(ctx, n, changes, false)
 	}
 	if errors.Is(err, engine.ErrConditionFailed) {
-		return errOutdatedNode
+		return tree.ErrOutdatedNode
 	}
 	return err
 }
@@ -237,38 +227,38 @@ func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse
 // commitAttributes stores changes. With isConditional, n then has all attributes of the new version, which spares a save one read.
 func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attributeChanges, isConditional bool) error {
 	build := func(m *engine.Mutation) {
-		if n.entry.isStored() {
+		if n.Entry.IsStored() {
 			if isConditional {
-				content.Base{FileID: n.entry.fileID, Version: n.entry.fileVersion}.AddConditions(m, n.getPath())
+				content.Base{FileID: n.Entry.FileID, Version: n.Entry.FileVersion}.AddConditions(m, n.GetPath())
 			} else {
-				m.AddCondition(stamp{fileID: n.entry.fileID}.makeCondition(n.getPath()))
+				m.AddCondition(tree.Stamp{FileID: n.Entry.FileID}.MakeCondition(n.GetPath()))
 			}
-			m.AddChange(changes.makeChange(n.getPath()))
+			m.AddChange(changes.makeChange(n.GetPath()))
 		} else {
-			if n.entry.isRemoved {
+			if n.Entry.IsRemoved {
 				// The change of its attributes must not restore a directory.
-				m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: n.getPath()})
+				m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: n.GetPath()})
 			}
-			addMarker(m, n, changes.applyTo(nil))
+			n.AddMarker(m, changes.applyTo(nil))
 		}
 	}
 	apply := func(result *history.Result) {
 		if result.ContentVersion != 0 {
-			n.entry.applyContentResult(result)
+			n.Entry.ApplyContentResult(result)
 		}
-		n.entry.attributes = changes.applyTo(n.entry.attributes)
-		contentKnownAt := n.entry.version
-		if n.entry.applyResult(result); isConditional {
-			n.entry.fileVersion = result.Version
-		} else if n.fileType.IsRegular() {
+		n.Entry.Attributes = changes.applyTo(n.Entry.Attributes)
+		contentKnownAt := n.Entry.Version
+		if n.Entry.ApplyResult(result); isConditional {
+			n.Entry.FileVersion = result.Version
+		} else if n.FileType.IsRegular() {
 			// The change succeeds on any content, so a concurrent read at a lower version may still have a later one.
-			n.entry.version, n.entry.attributeVersion = contentKnownAt, result.Version
+			n.Entry.Version, n.Entry.AttributeVersion = contentKnownAt, result.Version
 		}
 	}
-	if n.fileType.IsDir() {
-		return f.commitInDirectories(ctx, []*node{n}, sharedWeight, build, apply)
+	if n.FileType.IsDir() {
+		return f.commitInDirectories(ctx, []*node{n}, tree.SharedWeight, build, apply)
 	}
-	return f.commitOperation(ctx, n.volume, sharedWeight, build, apply)
+	return f.commitOperation(ctx, n.volume, tree.SharedWeight, build, apply)
 }
 
 // changeAttributesLocally returns false if changes need a commit of their own. The caller holds both locks.
@@ -280,11 +270,11 @@ func (n *node) changeAttributesLocally(sender procfs.Process, changes attributeC
 			e.modTime = posixattr.ParseTime(*modTime)
 		}
 		// This makes touch wait for the creation of its file.
-		if n.isUnpublished() {
+		if n.IsUnpublished() {
 			e.writers[sender.ID] = true
 		}
-	case n.isUnlinked || n.isUnpublished() || n.getPath() == "":
-		n.entry.attributes = changes.applyTo(n.entry.attributes)
+	case n.IsUnlinked || n.IsUnpublished() || n.GetPath() == "":
+		n.Entry.Attributes = changes.applyTo(n.Entry.Attributes)
 	default:
 		return false
 	}
@@ -298,7 +288,7 @@ func (n *node) checkAccess(userID, mask uint32) error {
 	if userID == 0 {
 		granted |= fuse.R_OK | fuse.W_OK | (permissions>>3|permissions)&fuse.X_OK
 	}
-	if n.fileType.IsRegular() && mask&^granted != 0 {
+	if n.FileType.IsRegular() && mask&^granted != 0 {
 		return syscall.EACCES
 	}
 	return nil
@@ -322,10 +312,23 @@ func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, 
 		}
 		freeBlocks := uint64(max(freeBytes, 0)) / statfsBlockSize
 		*out = fuse.StatfsOut{
-			Bsize: statfsBlockSize, Frsize: statfsBlockSize, NameLen: maxNameLength,
+			Bsize: statfsBlockSize, Frsize: statfsBlockSize, NameLen: tree.MaxNameLength,
 			Blocks: uint64(totalBytes) / statfsBlockSize, Bfree: freeBlocks, Bavail: freeBlocks,
 			Files: uint64(state.FileCount) + unlimitedFiles, Ffree: unlimitedFiles,
 		}
 		return nil
+	})
+}
+
+func (f *fileSystem) Access(interrupted <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) (err error) {
+		if n.FileType.IsDir() {
+			return n.EnterDirectory(ctx)
+		}
+		if err := f.refreshIfExpired(ctx, n); err != nil {
+			return err
+		}
+		f.runLocked(func() { err = n.checkAccess(in.Uid, in.Mask) })
+		return err
 	})
 }

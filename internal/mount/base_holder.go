@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // baseHolder is a process that has bases, with its relatives at its first request. They are needed after its exit too.
@@ -28,11 +29,11 @@ const maxDeletionCount = 1024
 // deletion may turn out to be the first step of a save, because some libraries delete the target of a rename first.
 type deletion struct {
 	key     pathKey
-	deleted *entry
+	deleted *tree.Entry
 }
 
 // recordDeletion takes nil if no rename to key can conflict with an earlier deletion.
-func (h *baseHolder) recordDeletion(key pathKey, deleted *entry) {
+func (h *baseHolder) recordDeletion(key pathKey, deleted *tree.Entry) {
 	h.deletions = slices.DeleteFunc(h.deletions, func(earlier deletion) bool { return earlier.key == key })
 	if deleted != nil {
 		h.deletions = append(h.deletions[max(len(h.deletions)+1-maxDeletionCount, 0):], deletion{key, deleted})
@@ -40,7 +41,7 @@ func (h *baseHolder) recordDeletion(key pathKey, deleted *entry) {
 }
 
 // findDeletion returns nil if recordDeletion has none for key.
-func (h *baseHolder) findDeletion(key pathKey) *entry {
+func (h *baseHolder) findDeletion(key pathKey) *tree.Entry {
 	if index := slices.IndexFunc(h.deletions, func(found deletion) bool { return found.key == key }); index >= 0 {
 		return h.deletions[index].deleted
 	}

@@ -278,8 +278,8 @@ func codeBase(b *base, c *codec.Codec) {
 	codec.Slice(c, &b.holder.lineage, codeProcess)
 	codec.Int(c, &b.holder.sessionDepth)
 	codec.Uint(c, &b.holder.minVersion)
-	codec.Uint(c, &b.stamp.fileID)
-	codec.Uint(c, &b.stamp.contentVersion)
+	codec.Uint(c, &b.stamp.FileID)
+	codec.Uint(c, &b.stamp.ContentVersion)
 	codec.Optional(c, &b.origin, func(origin *creation, c *codec.Codec) {
 		startedAt := origin.startedAt.UnixNano()
 		if codec.Int(c, &startedAt); c.IsDecoding() {

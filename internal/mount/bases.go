@@ -9,18 +9,19 @@ import (
 	"syscall"
 
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // This file has the rule of docs/mount.md, "Conflicts". A save may replace only the version that its process has seen, its base.
 // A process without one inherits the oldest read of its session. fileSystem.mutex guards all calls.
 
 // unknownBase matches no stored file.
-var unknownBase = stamp{fileID: math.MaxUint64, contentVersion: math.MaxUint64}
+var unknownBase = tree.Stamp{FileID: math.MaxUint64, ContentVersion: math.MaxUint64}
 
 // base is what one process knows of one path.
 type base struct {
 	holder *baseHolder
-	stamp  stamp
+	stamp  tree.Stamp
 	// origin, unless nil, is the open with which holder began to write a path that it had not read, as it does for a temporary file.
 	origin *creation
 	// move, unless nil, is the rename with which holder has put the file here. It has neither read it here, nor replaced it at its source.
@@ -112,16 +113,16 @@ func selectBase(bases []base, saver *baseHolder, isRemoval bool) *base {
 }
 
 // findBase returns zero if any version may be replaced. stored is the last that the mount has found at path.
-func (t *baseTable) findBase(path string, saver procfs.Process, stored *entry) stamp {
+func (t *baseTable) findBase(path string, saver procfs.Process, stored *tree.Entry) tree.Stamp {
 	return t.resolveBase(path, saver, stored, false)
 }
 
 // findRemovalBase is findBase for the removal of path.
-func (t *baseTable) findRemovalBase(path string, remover procfs.Process, stored *entry) stamp {
+func (t *baseTable) findRemovalBase(path string, remover procfs.Process, stored *tree.Entry) tree.Stamp {
 	return t.resolveBase(path, remover, stored, true)
 }
 
-func (t *baseTable) resolveBase(path string, p procfs.Process, stored *entry, isRemoval bool) stamp {
+func (t *baseTable) resolveBase(path string, p procfs.Process, stored *tree.Entry, isRemoval bool) tree.Stamp {
 	bases, saver := t.getBases(path), t.getHolder(p)
 	if selected := selectBase(bases, saver, isRemoval); selected != nil {
 		return selected.stamp
@@ -132,37 +133,37 @@ func (t *baseTable) resolveBase(path string, p procfs.Process, stored *entry, is
 	if isEvicted = isEvicted && (own == nil || own.isHint && !own.isSaver); !isEvicted {
 		minVersion, isEvicted = t.findEviction(evictedKey{process: saver.session, isSession: true})
 		isEvicted = isEvicted && !slices.ContainsFunc(bases, func(b base) bool {
-			return b.isHint && b.isInheritedBy(saver) || b.isSaver && b.stamp == stored.stamp && b.holder.UserID == p.UserID
+			return b.isHint && b.isInheritedBy(saver) || b.isSaver && b.stamp == stored.Stamp && b.holder.UserID == p.UserID
 		})
 	}
 	switch {
-	case !isEvicted || !stored.isStored():
-		return stamp{}
-	case stored.fileVersion <= minVersion:
-		return stored.stamp
+	case !isEvicted || !stored.IsStored():
+		return tree.Stamp{}
+	case stored.FileVersion <= minVersion:
+		return stored.Stamp
 	default:
 		return unknownBase
 	}
 }
 
 // findOwnBase returns zero if p has neither read nor saved path.
-func (t *baseTable) findOwnBase(path string, p procfs.Process) stamp {
+func (t *baseTable) findOwnBase(path string, p procfs.Process) tree.Stamp {
 	if own := findBaseOf(t.getBases(path), t.getHolder(p)); own != nil && !own.isHint {
 		return own.stamp
 	}
-	return stamp{}
+	return tree.Stamp{}
 }
 
 // isSavedByUser reports whether a process of userID has put saved at path.
-func (t *baseTable) isSavedByUser(path string, userID uint32, saved stamp) bool {
+func (t *baseTable) isSavedByUser(path string, userID uint32, saved tree.Stamp) bool {
 	return slices.ContainsFunc(t.getBases(path), func(b base) bool { return b.isSaver && b.stamp == saved && b.holder.UserID == userID })
 }
 
 // findOrigin returns the open with which p, or else another process of its session, began to write stored. It may be nil.
-func (t *baseTable) findOrigin(path string, p procfs.Process, stored stamp) (origin *creation) {
+func (t *baseTable) findOrigin(path string, p procfs.Process, stored tree.Stamp) (origin *creation) {
 	renamer := t.getHolder(p)
 	for _, b := range t.getBases(path) {
-		isSameFile := b.stamp == stored || b.isHint && b.stamp.fileID == stored.fileID
+		isSameFile := b.stamp == stored || b.isHint && b.stamp.FileID == stored.FileID
 		// For a later command, a file that was renamed once has its final name.
 		if b.origin != nil && isSameFile && (b.holder == renamer || origin == nil && !b.origin.isMoved && b.holder.sharesSession(renamer)) {
 			origin = b.origin
@@ -171,8 +172,8 @@ func (t *baseTable) findOrigin(path string, p procfs.Process, stored stamp) (ori
 	return origin
 }
 
-func (t *baseTable) recordRead(path string, p procfs.Process, seen *entry) {
-	reader := t.getHolderAt(p, seen.version)
+func (t *baseTable) recordRead(path string, p procfs.Process, seen *tree.Entry) {
+	reader := t.getHolderAt(p, seen.Version)
 	t.updateBases(path, func(bases []base) []base {
 		scope := int32(sessionScope)
 		for i := range bases {
@@ -180,7 +181,7 @@ func (t *baseTable) recordRead(path string, p procfs.Process, seen *entry) {
 			if b.removal != notRemoved && b.isInheritedBy(reader) {
 				b.scope = emptyScope
 			}
-			if b.isRedirected && !b.hasRead && b.stamp != seen.stamp && reader.descendsFrom(b.holder.Process) {
+			if b.isRedirected && !b.hasRead && b.stamp != seen.Stamp && reader.descendsFrom(b.holder.Process) {
 				b.isHint = true
 			}
 			// The session now knows that the path has another's file.
@@ -188,43 +189,43 @@ func (t *baseTable) recordRead(path string, p procfs.Process, seen *entry) {
 				b.failure = 0
 			}
 			// A command that reads its own output back, as Git does with a commit's message, must not restrict later commands.
-			if index := reader.findCommonAncestor(b.holder); b.isSaver && b.stamp == seen.stamp && index >= 0 {
+			if index := reader.findCommonAncestor(b.holder); b.isSaver && b.stamp == seen.Stamp && index >= 0 {
 				scope = int32(index + 1)
 			}
 		}
 		own := findBaseOf(bases, reader)
 		// The first read through a descriptor may come after the process has read or saved a later version.
-		if own != nil && own.stamp != seen.stamp && (t.resistsRead(own) || !own.isHint && own.version > seen.version) {
+		if own != nil && own.stamp != seen.Stamp && (t.resistsRead(own) || !own.isHint && own.version > seen.Version) {
 			return bases
 		}
-		if own == nil || own.stamp != seen.stamp {
+		if own == nil || own.stamp != seen.Stamp {
 			own = takeBaseOf(&bases, reader)
-			*own = base{holder: reader, stamp: seen.stamp}
+			*own = base{holder: reader, stamp: seen.Stamp}
 		}
 		own.scope, own.removal, own.isHint, own.hasRead, own.lockEpoch = scope, notRemoved, false, true, t.lockEpoch
-		own.move, own.version = nil, max(own.version, seen.version)
+		own.move, own.version = nil, max(own.version, seen.Version)
 		return bases
 	})
 }
 
 // recordIndirectRead follows a read of path through a handle that was opened under another name. It only advances a base.
-func (t *baseTable) recordIndirectRead(path string, p procfs.Process, seen *entry) {
-	if own := t.findOwnBase(path, p); own != (stamp{}) && own != seen.stamp {
+func (t *baseTable) recordIndirectRead(path string, p procfs.Process, seen *tree.Entry) {
+	if own := t.findOwnBase(path, p); own != (tree.Stamp{}) && own != seen.Stamp {
 		t.recordRead(path, p, seen)
 	}
 }
 
 // recordChange follows the creation of stored, or a first unsaved change of it, through a handle from opened.
 // With isPending, the change counts as failed until its save, so that even a crash of the mount cannot hide its loss.
-func (t *baseTable) recordChange(path string, p procfs.Process, stored stamp, opened *creation, isPending bool) {
+func (t *baseTable) recordChange(path string, p procfs.Process, stored tree.Stamp, opened *creation, isPending bool) {
 	writer := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		own := findBaseOf(bases, writer)
-		if own == nil || own.isHint && own.stamp.fileID != stored.fileID {
+		if own == nil || own.isHint && own.stamp.FileID != stored.FileID {
 			own = takeBaseOf(&bases, writer)
 			*own = base{holder: writer, stamp: stored, isHint: true}
 		}
-		if !own.hasRead && (own.origin == nil || own.stamp.fileID != stored.fileID) {
+		if !own.hasRead && (own.origin == nil || own.stamp.FileID != stored.FileID) {
 			own.origin = opened
 		}
 		if own.isHint && own.stamp != stored {
@@ -238,7 +239,7 @@ func (t *baseTable) recordChange(path string, p procfs.Process, stored stamp, op
 }
 
 // recordFailure follows a failed save by p of its change to stored, or with ESTALE a conflict.
-func (t *baseTable) recordFailure(path string, p procfs.Process, stored stamp, failure syscall.Errno) {
+func (t *baseTable) recordFailure(path string, p procfs.Process, stored tree.Stamp, failure syscall.Errno) {
 	saver := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		if own := findBaseOf(bases, saver); own != nil && (own.stamp == stored || failure == syscall.ESTALE) {
@@ -252,9 +253,9 @@ func (t *baseTable) recordFailure(path string, p procfs.Process, stored stamp, f
 func (b *base) isTemporary() bool { return b.origin != nil || b.isFailureInherited }
 
 // findLostChange returns the error, or 0, with which a change by userID to stored has failed. stored is zero for an absent path.
-func (t *baseTable) findLostChange(path string, userID uint32, stored stamp) syscall.Errno {
+func (t *baseTable) findLostChange(path string, userID uint32, stored tree.Stamp) syscall.Errno {
 	for _, b := range t.getBases(path) {
-		isSameFile := b.stamp == stored || stored == stamp{} && b.stamp.contentVersion == 0
+		isSameFile := b.stamp == stored || stored == tree.Stamp{} && b.stamp.ContentVersion == 0
 		if b.failure != 0 && b.failure != syscall.ESTALE && b.holder.UserID == userID && b.isTemporary() && isSameFile {
 			return b.failure
 		}
@@ -283,12 +284,12 @@ func (t *baseTable) clearInheritedFailures(path string) {
 
 // findFailure returns the error, or 0, of the last save of the temporary file stored. A conflict counts only for userID.
 // Many programs ignore the error of close, and would rename the file as if it had their content.
-func (t *baseTable) findFailure(path string, userID uint32, stored *entry) syscall.Errno {
+func (t *baseTable) findFailure(path string, userID uint32, stored *tree.Entry) syscall.Errno {
 	for _, b := range t.getBases(path) {
 		// After a conflict, the path has another's file.
-		isSameFile := b.stamp == stored.stamp || b.failure == syscall.ESTALE
+		isSameFile := b.stamp == stored.Stamp || b.failure == syscall.ESTALE
 		isReported := b.holder.UserID == userID || b.failure != syscall.ESTALE
-		if b.failure != 0 && isReported && isSameFile && (b.isTemporary() || stored.size == 0) {
+		if b.failure != 0 && isReported && isSameFile && (b.isTemporary() || stored.Size == 0) {
 			return b.failure
 		}
 	}
@@ -296,7 +297,7 @@ func (t *baseTable) findFailure(path string, userID uint32, stored *entry) sysca
 }
 
 // recordSave follows the replacement of replaced, which is zero or unpublished if path was absent.
-func (t *baseTable) recordSave(path string, p procfs.Process, replaced stamp, saved *entry) {
+func (t *baseTable) recordSave(path string, p procfs.Process, replaced tree.Stamp, saved *tree.Entry) {
 	t.recordReplacement(path, p, replaced, saved, func(own *base) { own.isHint = false })
 }
 
@@ -317,7 +318,7 @@ func (t *baseTable) updateOwnBase(path string, p procfs.Process, update func(own
 }
 
 // forgetRead undoes recordRead of seen, unless p has another base by now.
-func (t *baseTable) forgetRead(path string, p procfs.Process, seen stamp) {
+func (t *baseTable) forgetRead(path string, p procfs.Process, seen tree.Stamp) {
 	holder := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		return slices.DeleteFunc(bases, func(b base) bool { return b.holder == holder && b.stamp == seen && !b.isSaver })
@@ -325,26 +326,26 @@ func (t *baseTable) forgetRead(path string, p procfs.Process, seen stamp) {
 }
 
 // recordCreation follows the creation of an empty file, which gives its creator no base, but advances one that it has.
-func (t *baseTable) recordCreation(path string, p procfs.Process, created *entry) {
-	t.recordReplacement(path, p, stamp{}, created, func(own *base) { own.hasRead, own.origin = false, nil })
+func (t *baseTable) recordCreation(path string, p procfs.Process, created *tree.Entry) {
+	t.recordReplacement(path, p, tree.Stamp{}, created, func(own *base) { own.hasRead, own.origin = false, nil })
 }
 
 // recordReplacement also advances the user's other processes that had the replaced version,
 // because an application may save through a child process. An outdated one stays outdated.
-func (t *baseTable) recordReplacement(path string, p procfs.Process, replaced stamp, saved *entry, finish func(own *base)) {
-	saver := t.getHolderAt(p, saved.version)
+func (t *baseTable) recordReplacement(path string, p procfs.Process, replaced tree.Stamp, saved *tree.Entry, finish func(own *base)) {
+	saver := t.getHolderAt(p, saved.Version)
 	t.updateBases(path, func(bases []base) []base {
-		var previous stamp
+		var previous tree.Stamp
 		if selected := selectBase(bases, saver, false); selected != nil {
 			previous = selected.stamp
 		}
 		own := takeBaseOf(&bases, saver)
 		for i := range bases {
 			b := &bases[i]
-			isCurrent := b.stamp == replaced || replaced.contentVersion == 0 && b.removal >= removedSameVersion
+			isCurrent := b.stamp == replaced || replaced.ContentVersion == 0 && b.removal >= removedSameVersion
 			b.isSaver, b.failure, b.extendedVersion = b == own, 0, 0
 			if b == own || isCurrent && b.holder.UserID == p.UserID {
-				b.stamp, b.version, b.scope, b.removal, b.lockEpoch = saved.stamp, saved.version, emptyScope, notRemoved, t.lockEpoch
+				b.stamp, b.version, b.scope, b.removal, b.lockEpoch = saved.Stamp, saved.Version, emptyScope, notRemoved, t.lockEpoch
 			} else if b.origin = nil; b.stamp == previous && b.isInheritedBy(saver) {
 				b.scope = emptyScope
 			}
@@ -370,15 +371,15 @@ func (t *baseTable) recordBackup(path string, saver *baseHolder, isByRename bool
 }
 
 // recordAppend advances only the bases that were current, because an append succeeds without its process having seen the file.
-func (t *baseTable) recordAppend(path string, p procfs.Process, previous, saved *entry) {
+func (t *baseTable) recordAppend(path string, p procfs.Process, previous, saved *tree.Entry) {
 	saver := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		extendedVersion := findExtendedVersion(bases, p.UserID, previous)
 		for i := range bases {
-			if b := &bases[i]; b.holder.UserID == p.UserID && b.stamp == previous.stamp {
-				b.stamp, b.version, b.failure, b.extendedVersion = saved.stamp, saved.version, 0, extendedVersion
+			if b := &bases[i]; b.holder.UserID == p.UserID && b.stamp == previous.Stamp {
+				b.stamp, b.version, b.failure, b.extendedVersion = saved.Stamp, saved.Version, 0, extendedVersion
 			} else if b.holder == saver && b.isHint {
-				b.stamp, b.failure, b.extendedVersion, b.isSaver = saved.stamp, 0, extendedVersion, false
+				b.stamp, b.failure, b.extendedVersion, b.isSaver = saved.Stamp, 0, extendedVersion, false
 			}
 		}
 		return bases
@@ -386,25 +387,25 @@ func (t *baseTable) recordAppend(path string, p procfs.Process, previous, saved 
 }
 
 // findExtendedVersion returns the last history.File.Version of stored that is no append by userID, or a later one.
-func findExtendedVersion(bases []base, userID uint32, stored *entry) uint64 {
+func findExtendedVersion(bases []base, userID uint32, stored *tree.Entry) uint64 {
 	for _, b := range bases {
-		if b.extendedVersion != 0 && b.stamp == stored.stamp && b.holder.UserID == userID {
+		if b.extendedVersion != 0 && b.stamp == stored.Stamp && b.holder.UserID == userID {
 			return b.extendedVersion
 		}
 	}
-	return stored.fileVersion
+	return stored.FileVersion
 }
 
 // recordRename follows the rename of moved from sourcePath. The renamer has seen it at targetPath only if it had at sourcePath.
-func (t *baseTable) recordRename(sourcePath, targetPath string, p procfs.Process, replaced stamp, moved *entry) {
-	origin := t.findOrigin(sourcePath, p, moved.stamp)
+func (t *baseTable) recordRename(sourcePath, targetPath string, p procfs.Process, replaced tree.Stamp, moved *tree.Entry) {
+	origin := t.findOrigin(sourcePath, p, moved.Stamp)
 	isTemporary := origin != nil && !origin.isMoved
 	// The target may be another temporary name, as with rsync --delay-updates.
 	if origin != nil {
 		origin = &creation{startedAt: origin.startedAt, minVersion: origin.minVersion, isMoved: true}
 	}
-	isSeen := isTemporary || t.findOwnBase(sourcePath, p) == moved.stamp
-	t.recordRemoval(sourcePath, p, moved.stamp)
+	isSeen := isTemporary || t.findOwnBase(sourcePath, p) == moved.Stamp
+	t.recordRemoval(sourcePath, p, moved.Stamp)
 	t.recordReplacement(targetPath, p, replaced, moved, func(own *base) {
 		if own.isHint, own.origin = own.isHint && !isSeen, origin; !own.hasRead && !own.isHint {
 			own.move = &move{makePathKey(sourcePath), isTemporary}
@@ -464,7 +465,7 @@ func (t *baseTable) recordRefusedSource(path string, p procfs.Process) {
 
 // recordRemoval follows the removal of the file at path. The bases of readers remain, because the removal may be the first step of a save.
 // Those of a file that the remover or its parents have only written end, because other machines may use the same temporary name.
-func (t *baseTable) recordRemoval(path string, p procfs.Process, removed stamp) {
+func (t *baseTable) recordRemoval(path string, p procfs.Process, removed tree.Stamp) {
 	remover := t.getHolder(p)
 	t.updateBases(path, func(bases []base) []base {
 		bases = markRemoved(bases, p, removed)
@@ -474,7 +475,7 @@ func (t *baseTable) recordRemoval(path string, p procfs.Process, removed stamp) 
 	})
 }
 
-func markRemoved(bases []base, remover procfs.Process, removed stamp) []base {
+func markRemoved(bases []base, remover procfs.Process, removed tree.Stamp) []base {
 	for i := range bases {
 		switch b := &bases[i]; {
 		case b.holder.Process == remover:
@@ -535,7 +536,7 @@ func (t *baseTable) renamePrefix(source, target string, p procfs.Process) (hasUn
 }
 
 // recordMovedVersion follows renamePrefix, for a file that had moved at sourcePath. It is as if userID had removed that version.
-func (t *baseTable) recordMovedVersion(sourcePath string, userID uint32, moved stamp) {
+func (t *baseTable) recordMovedVersion(sourcePath string, userID uint32, moved tree.Stamp) {
 	t.updateBases(sourcePath, func(bases []base) []base {
 		for i := range bases {
 			if b := &bases[i]; b.holder.UserID == userID && b.stamp == moved && b.removal == removedLaterVersion {

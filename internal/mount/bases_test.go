@@ -16,12 +16,13 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 func makeTestTable() baseTable { return makeBaseTable(new(threadTable)) }
 
-func makeStoredEntry(version uint64) *entry {
-	return &entry{stamp: stamp{1, version}, version: version, fileVersion: version}
+func makeStoredEntry(version uint64) *tree.Entry {
+	return &tree.Entry{Stamp: tree.Stamp{FileID: 1, ContentVersion: version}, Version: version, FileVersion: version}
 }
 
 // addProcess adds a process of the session that leader leads. Its ID is above any that Linux assigns, so it has ended.
@@ -45,10 +46,10 @@ func TestScanOfAllFilesDoesNotEvictAnEditorsBase(t *testing.T) {
 		require.LessOrEqual(t, table.baseCount, table.maxCount)
 	}
 	table.renamePrefix("shot/", "final/", scanner)
-	require.Equal(t, loaded.stamp, table.findBase("final/cut.edl", editor, saved))
+	require.Equal(t, loaded.Stamp, table.findBase("final/cut.edl", editor, saved))
 
 	require.Zero(t, table.findOwnBase("0", scanner), "it is evicted")
-	require.Equal(t, loaded.stamp, table.findBase("0", scanner, loaded))
+	require.Equal(t, loaded.Stamp, table.findBase("0", scanner, loaded))
 	require.Equal(t, unknownBase, table.findBase("0", scanner, saved))
 	command := addProcess(&table, 0, table.holders[scanner].session)
 	require.Equal(t, unknownBase, table.findRemovalBase("0", command, saved))
@@ -62,10 +63,10 @@ func TestSaveAdvancesOnlyItsUsersProcesses(t *testing.T) {
 	child := addProcess(&table, 0, shell, editor)
 	table.recordRead("file", editor, loaded)
 	table.recordRead("file", colleague, loaded)
-	require.Equal(t, loaded.stamp, table.findBase("file", child, loaded))
-	table.recordSave("file", child, loaded.stamp, saved)
-	require.Equal(t, saved.stamp, table.findBase("file", editor, saved))
-	require.Equal(t, loaded.stamp, table.findBase("file", colleague, saved))
+	require.Equal(t, loaded.Stamp, table.findBase("file", child, loaded))
+	table.recordSave("file", child, loaded.Stamp, saved)
+	require.Equal(t, saved.Stamp, table.findBase("file", editor, saved))
+	require.Equal(t, loaded.Stamp, table.findBase("file", colleague, saved))
 	require.Zero(t, table.findBase("file", addProcess(&table, 0, shell), saved))
 }
 
@@ -77,7 +78,7 @@ func TestSweepKeepsTheOldestReadOfARunningShell(t *testing.T) {
 	}
 	table.sweepBases()
 	require.Equal(t, 1, table.baseCount)
-	require.Equal(t, stamp{1, 2}, table.findBase("file", addProcess(&table, 0, shell), makeStoredEntry(101)))
+	require.Equal(t, tree.Stamp{FileID: 1, ContentVersion: 2}, table.findBase("file", addProcess(&table, 0, shell), makeStoredEntry(101)))
 }
 
 func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
@@ -86,7 +87,7 @@ func TestLogRestoresBasesBeforeAnIncompleteRecord(t *testing.T) {
 	table.loadLog(config, cluster.AllocationID{})
 	defer table.closeLog()
 	table.recordRead("loaded", editor, makeStoredEntry(2))
-	table.recordChange("temporary", editor, stamp{1, 3}, &creation{time.Unix(5, 0), 6, true}, true)
+	table.recordChange("temporary", editor, tree.Stamp{FileID: 1, ContentVersion: 3}, &creation{time.Unix(5, 0), 6, true}, true)
 	table.recordRead("last", editor, makeStoredEntry(4))
 	records, err := os.ReadFile(table.log.path)
 	require.NoError(t, err)
@@ -115,7 +116,7 @@ func TestStoppingMountKeepsTheLogOfItsSuccessor(t *testing.T) {
 	successor.recordRead("file", editor, makeStoredEntry(2))
 	restored.loadLog(config, cluster.AllocationID{})
 	defer restored.closeLog()
-	require.Equal(t, stamp{1, 2}, restored.findOwnBase("file", editor))
+	require.Equal(t, tree.Stamp{FileID: 1, ContentVersion: 2}, restored.findOwnBase("file", editor))
 }
 
 func TestConflictNamesAreValid(t *testing.T) {
@@ -123,7 +124,7 @@ func TestConflictNamesAreValid(t *testing.T) {
 	require.Equal(t, "a.b.conflict-al_ice-20270102T030405Z.edl", makeConflictName("a.b.edl", "al/ice", now, 1))
 	require.Equal(t, ".profile.conflict-bob-20270102T030405Z-2", makeConflictName(".profile", "bob", now, 2))
 	long := makeConflictName(strings.Repeat("é", 125)+".mov", strings.Repeat("é", 100), now, 1)
-	require.True(t, len(long) <= maxNameLength && utf8.ValidString(long) && strings.HasSuffix(long, ".mov"), long)
+	require.True(t, len(long) <= tree.MaxNameLength && utf8.ValidString(long) && strings.HasSuffix(long, ".mov"), long)
 }
 
 func TestNextFrameNames(t *testing.T) {

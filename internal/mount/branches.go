@@ -39,7 +39,7 @@ func (f *fileSystem) acquireHandleNode(ctx context.Context, h *fileHandle) (*nod
 func (f *fileSystem) getUserNode(nodeID uint64, userID uint32) *node {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	n := f.nodes[nodeID]
+	n := asNode(f.tree.FindNode(nodeID))
 	if n == nil {
 		return nil
 	}
@@ -95,7 +95,7 @@ func (f *fileSystem) separateUsers(h *fileHandle) (isSeparated bool) {
 		return false
 	}
 	// Whichever save is first, the name then has that version.
-	n.detachFromParent()
+	n.DetachFromParent()
 	return true
 }
 
@@ -110,20 +110,20 @@ func (h *fileHandle) wouldDivertAppends() bool {
 	n := h.node
 	hasOnlyOthersAppends := n.edit == nil || n.edit.isAppend && h.changedEdit != n.edit
 	return n.canBranch() && h.hasDirectWrites && n.hasOtherAppender(h.opener) && hasOnlyOthersAppends &&
-		h.base != n.entry.stamp && n.volume.bases.findOwnBase(n.getPath(), h.opener) != n.entry.stamp
+		h.base != n.Entry.Stamp && n.volume.bases.findOwnBase(n.GetPath(), h.opener) != n.Entry.Stamp
 }
 
 // addBranch moves handles from trunk to a new node with the same stored version. The caller holds both locks of trunk.
 func (f *fileSystem) addBranch(trunk *node, handles []*fileHandle) *node {
-	branch := f.addNode(trunk.volume, nil, "", trunk.entry)
-	branch.parent, branch.name, branch.creation, branch.failure = trunk.parent, trunk.name, trunk.creation, trunk.failure
+	branch := f.addNode(trunk.volume, nil, "", trunk.Entry)
+	branch.Parent, branch.Name, branch.creation, branch.failure = trunk.Parent, trunk.Name, trunk.creation, trunk.failure
 	branch.trunk, branch.handles, trunk.branches = trunk, handles, append(trunk.branches, branch)
 	// The kernel takes the size of its one inode from the writes to either node.
 	trunk.hasAdoptedVersion, trunk.hasOutdatedSize, trunk.shownSize = true, true, unknownSize
 	for _, h := range handles {
 		h.node = branch
 	}
-	trunk.parent.updateDetachedFiles(branch)
+	trunk.Parent.UpdateDetachedFiles(branch.Node)
 	trunk.handles = slices.DeleteFunc(trunk.handles, func(h *fileHandle) bool { return h.node == branch })
 	return branch
 }
@@ -132,7 +132,7 @@ func (f *fileSystem) addBranch(trunk *node, handles []*fileHandle) *node {
 func (f *fileSystem) removeUnusedBranch(n *node) {
 	if n.trunk != nil && len(n.handles) == 0 && n.edit == nil {
 		n.trunk.branches = slices.DeleteFunc(n.trunk.branches, func(branch *node) bool { return branch == n })
-		delete(f.nodes, n.id)
+		n.RemoveReferences(0)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -42,7 +43,7 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	if e.isPartial {
 		return f.commitConflictCopy(ctx, n)
 	}
-	if f.runLocked(n.applyOwnerBase); !e.isOutdated || e.size == 0 && n.entry.size == 0 {
+	if f.runLocked(n.applyOwnerBase); !e.isOutdated || e.size == 0 && n.Entry.Size == 0 {
 		commit := f.commitIfUnchanged
 		if e.isAppend && e.size > 0 {
 			commit = f.commitAppend
@@ -75,22 +76,22 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		switch {
 		case !errors.Is(err, engine.ErrConditionFailed):
 			return err
-		case e.shared.source != nil && !hasOtherAttributes(err):
+		case e.shared.source != nil && !tree.HasOtherAttributes(err):
 			f.runLocked(func() { e.shared = sharedContent{} })
 			continue
-		case e.size > 0 && !hasOtherAttributes(err) && !isNameTaken(err):
+		case e.size > 0 && !tree.HasOtherAttributes(err) && !tree.IsNameTaken(err):
 			return err
 		case attemptCount > 1 && time.Now().After(deadline):
 			return fmt.Errorf("%w: other changes preceded each of %d attempts", engine.ErrUnavailable, attemptCount)
 		case attemptCount > 1:
 			wait.Sleep(ctx, rand.N(maxSaveBackoff))
 		}
-		current, readErr := f.readOwnName(ctx, n)
+		current, readErr := n.ReadOwnName(ctx)
 		if readErr != nil {
 			return readErr
 		}
-		isRegular := current.isStored() && current.fileType.IsRegular()
-		if e.isOnlyCreation && isRegular && current.size == 0 && len(e.attributes) > 0 {
+		isRegular := current.IsStored() && current.FileType.IsRegular()
+		if e.isOnlyCreation && isRegular && current.Size == 0 && len(e.attributes) > 0 {
 			if err := f.commitEditAttributes(ctx, n, &current); errors.Is(err, engine.ErrConditionFailed) {
 				continue
 			} else if err != nil {
@@ -100,23 +101,23 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		var isRedundant bool
 		f.runLocked(func() {
 			switch {
-			case current.stamp == n.entry.stamp:
-				n.updateEntry(&current)
+			case current.Stamp == n.Entry.Stamp:
+				n.UpdateEntry(&current)
 				err = nil
-			case e.isAppend && current.fileID == n.entry.fileID:
+			case e.isAppend && current.FileID == n.Entry.FileID:
 				n.adoptVersion(&current)
 				err = nil
-			case e.size == 0 && current.size == 0 && isRegular:
+			case e.size == 0 && current.Size == 0 && isRegular:
 				// Two empty files are equal, so programs may create or truncate a lock file concurrently.
 				// A second creation stores nothing, because a new version would outdate the base of the lock's holder.
-				isRedundant = n.isUnpublished() && len(e.attributes) == 0
-				if n.entry, err = current, nil; isRedundant {
+				isRedundant = n.IsUnpublished() && len(e.attributes) == 0
+				if n.Entry, err = current, nil; isRedundant {
 					f.endSavedEdit(n, &current)
 				}
 			case e.isOnlyCreation && isRegular && len(e.attributes) == 0 && len(n.handles) == 0:
 				// No descriptor can write to the file or report the conflict, and a conflict copy would preserve nothing.
 				isRedundant, n.edit, err = true, nil, nil
-				n.detachFromParent()
+				n.DetachFromParent()
 			case n.isOwnEmptyCreation(&current):
 				n.adoptCreation(&current)
 				err = nil
@@ -136,22 +137,14 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 
 // commitEditAttributes moves the attribute changes of the edit of n to stored, the file that has its name, and keeps that content.
 // The caller then makes stored the entry of n.
-func (f *fileSystem) commitEditAttributes(ctx context.Context, n *node, stored *entry) error {
-	return f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
-		m.AddCondition(stamp{fileID: stored.fileID}.makeCondition(n.getPath()))
-		m.AddChange(n.edit.attributes.makeChange(n.getPath()))
+func (f *fileSystem) commitEditAttributes(ctx context.Context, n *node, stored *tree.Entry) error {
+	return f.commitOperation(ctx, n.volume, tree.SharedWeight, func(m *engine.Mutation) {
+		m.AddCondition(tree.Stamp{FileID: stored.FileID}.MakeCondition(n.GetPath()))
+		m.AddChange(n.edit.attributes.makeChange(n.GetPath()))
 	}, func(result *history.Result) {
-		stored.attributes, stored.attributeVersion = n.edit.attributes.applyTo(stored.attributes), result.Version
+		stored.Attributes, stored.AttributeVersion = n.edit.attributes.applyTo(stored.Attributes), result.Version
 		clear(n.edit.attributes)
 	})
-}
-
-// readOwnName returns what is stored under the name of n.
-func (f *fileSystem) readOwnName(ctx context.Context, n *node) (entry, error) {
-	var parent *node
-	var name string
-	f.runLocked(func() { parent, name = n.parent, n.name })
-	return f.readName(ctx, parent, name, true)
 }
 
 // commitDraft makes one attempt to store the edit of n, and ends the edit if it succeeds.
@@ -165,14 +158,14 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 	build := func(m *engine.Mutation) { n.addSave(m, prepared, replaced) }
 	apply := func(result *history.Result) {
 		f.applySave(n, result, prepared)
-		memorySize = n.entry.content.GetMemorySize()
+		memorySize = n.Entry.Content.GetMemorySize()
 		n.releaseSavedContent()
 	}
 	var isUnpublished bool
-	if f.runLocked(func() { isUnpublished = n.isUnpublished() }); isUnpublished || replaced == replaceAnyFile {
+	if f.runLocked(func() { isUnpublished = n.IsUnpublished() }); isUnpublished || replaced == replaceAnyFile {
 		err = f.commitNewFile(ctx, n, build, apply)
 	} else {
-		err = f.commitOperation(ctx, n.volume, sharedWeight, build, apply)
+		err = f.commitOperation(ctx, n.volume, tree.SharedWeight, build, apply)
 	}
 	if errors.Is(err, engine.ErrOutcomeUnknown) {
 		f.runLocked(func() { n.recordUncertainSave(prepared) })
@@ -190,23 +183,23 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 
 // addSave adds the save of the edit of n to m. The caller holds both locks.
 func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced replacement) {
-	e, path := n.edit, n.getPath()
-	change := history.Change{Path: path, Source: path, FileID: n.entry.fileID, IsAppend: e.isAppend}
+	e, path := n.edit, n.GetPath()
+	change := history.Change{Path: path, Source: path, FileID: n.Entry.FileID, IsAppend: e.isAppend}
 	switch {
 	case replaced == replaceAnyVersion:
-		m.AddCondition(stamp{fileID: n.entry.fileID}.makeCondition(path))
+		m.AddCondition(tree.Stamp{FileID: n.Entry.FileID}.MakeCondition(path))
 	case replaced == replaceAnyFile:
 		// The file with this ID may have another path by now.
 		change.FileID = 0
-		requireNoOtherType(m, path, "")
-	case n.entry.isStored():
-		n.entry.getSaveBase().AddConditions(m, path)
+		tree.RequireNoOtherType(m, path, "")
+	case n.Entry.IsStored():
+		n.Entry.GetSaveBase().AddConditions(m, path)
 	default:
-		requireAbsentName(m, path)
+		tree.RequireAbsentName(m, path)
 	}
 	if source := e.shared.source; source != nil && prepared.SharesContent {
-		change.Source = source.getPath()
-		m.AddCondition(e.shared.sourceStamp.makeCondition(change.Source))
+		change.Source = source.GetPath()
+		m.AddCondition(e.shared.sourceStamp.MakeCondition(change.Source))
 	}
 	prepared.AddTo(m, change, posixattr.Metadata{ModTime: e.modTime}.EncodeForNewContent(path, n.getAttributes()))
 	if e.ticket != nil {
@@ -216,30 +209,30 @@ func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced 
 
 // applySave ends the edit of n after its commit. The caller holds both locks.
 func (f *fileSystem) applySave(n *node, result *history.Result, prepared *content.Prepared) {
-	e, previous := n.edit, n.entry
-	n.entry.applyContentResult(result)
-	n.entry.content = prepared.MakeVersion(n.volume.makeEntrySource(n.getPath(), &n.entry))
-	n.volume.quota.usedBytes += e.size - previous.size
+	e, previous := n.edit, n.Entry
+	n.Entry.ApplyContentResult(result)
+	n.Entry.Content = prepared.MakeVersion(n.volume.MakeEntrySource(n.GetPath(), &n.Entry))
+	n.volume.quota.usedBytes += e.size - previous.Size
 	n.volume.quota.totalBytes += e.draft.GetWrittenSize()
-	n.entry.size, n.entry.attributes = e.size, engine.DecodeAttributes(prepared.Body.Attributes)
+	n.Entry.Size, n.Entry.Attributes = e.size, engine.DecodeAttributes(prepared.Body.Attributes)
 	f.endSavedEdit(n, &previous)
 }
 
 // endSavedEdit ends the edit of n once n.entry has its content, and has replaced previous. The caller holds both locks.
-func (f *fileSystem) endSavedEdit(n *node, previous *entry) {
+func (f *fileSystem) endSavedEdit(n *node, previous *tree.Entry) {
 	e := n.edit
 	if n.edit = nil; e.isAppend {
-		n.entry.appendBase = previous.appendBase
-		n.volume.bases.recordAppend(n.getPath(), e.saver, previous, &n.entry)
+		n.Entry.AppendBase = previous.AppendBase
+		n.volume.bases.recordAppend(n.GetPath(), e.saver, previous, &n.Entry)
 	} else {
-		n.volume.bases.recordSave(n.getPath(), e.saver, previous.stamp, &n.entry)
+		n.volume.bases.recordSave(n.GetPath(), e.saver, previous.Stamp, &n.Entry)
 		if e.isRedirected {
-			n.volume.bases.recordRedirection(n.getPath(), e.saver)
+			n.volume.bases.recordRedirection(n.GetPath(), e.saver)
 		}
 	}
-	n.volume.bases.recordInheritedFailure(n.getPath(), e.saver, e.inheritedFailure)
+	n.volume.bases.recordInheritedFailure(n.GetPath(), e.saver, e.inheritedFailure)
 	n.savingOwner = e.lockOwner
-	f.advanceHandles(n, e, previous.stamp)
+	f.advanceHandles(n, e, previous.Stamp)
 	if e.appendTimer != nil {
 		e.appendTimer.Stop()
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -44,7 +45,7 @@ func makeConflictName(name, author string, now time.Time, index int) string {
 	if index > 1 {
 		suffix += fmt.Sprintf("-%d", index)
 	}
-	return truncateText(strings.TrimSuffix(name, extension), maxNameLength-len(suffix)-len(extension)) + suffix + extension
+	return truncateText(strings.TrimSuffix(name, extension), tree.MaxNameLength-len(suffix)-len(extension)) + suffix + extension
 }
 
 func truncateText(text string, maxLength int) string {
@@ -58,7 +59,7 @@ func truncateText(text string, maxLength int) string {
 func createConflictCopy(name, author string, create func(copyName string) error) (copyName string, err error) {
 	for index := 1; index <= maxConflictNames; index++ {
 		copyName = makeConflictName(name, author, time.Now(), index)
-		if err = create(copyName); !isNameTaken(err) {
+		if err = create(copyName); !tree.IsNameTaken(err) {
 			break
 		}
 	}
@@ -68,28 +69,28 @@ func createConflictCopy(name, author string, create func(copyName string) error)
 // commitConflictCopy stores the edit of n beside its file. n then is that copy, so the later writes of its handles make no other.
 func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 	var name, conflictPath string
-	var stored stamp
+	var stored tree.Stamp
 	var parent *node
 	f.runLocked(func() {
-		parent, name, conflictPath, stored = n.parent, n.name, n.getPath(), n.entry.stamp
-		n.detachFromParent()
-		n.entry.stamp = stamp{fileID: makeFileID(rand.Uint64())}
+		parent, name, conflictPath, stored = n.getParent(), n.Name, n.GetPath(), n.Entry.Stamp
+		n.DetachFromParent()
+		n.Entry.Stamp = tree.Stamp{FileID: tree.MakeFileID(rand.Uint64())}
 	})
 	author := f.author
 	if n.edit.isPartial {
 		author = partialPrefix + author
 	}
 	copyName, err := createConflictCopy(name, author, func(copyName string) error {
-		f.runLocked(func() { n.name = copyName })
+		f.runLocked(func() { n.Name = copyName })
 		for {
 			if err := f.commitDraft(ctx, n, replaceBase); !errors.Is(err, errHiddenPath) {
 				return err
 			}
-			f.runLocked(func() { n.parent = n.parent.parent })
+			f.runLocked(func() { n.Parent = n.Parent.Parent })
 		}
 	})
 	if err != nil {
-		f.runLocked(func() { n.parent, n.name, n.entry.stamp = parent, name, stored })
+		f.runLocked(func() { n.Parent, n.Name, n.Entry.Stamp = parent.Node, name, stored })
 		return fmt.Errorf("store the conflict copy: %w", err)
 	}
 	f.runLocked(func() {
@@ -115,15 +116,15 @@ func (f *fileSystem) dropPrunedRanges(n *node) {
 // keepRenamedFile copies source beside the file that its rename may not replace. Repeated renames make one copy.
 func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, name string) (copyName string, err error) {
 	var isCopied bool
-	if f.runLocked(func() { isCopied = source.copiedStamp == source.entry.stamp }); isCopied {
+	if f.runLocked(func() { isCopied = source.copiedStamp == source.Entry.Stamp }); isCopied {
 		return "", nil
 	}
 	return createConflictCopy(name, f.author, func(copyName string) error {
-		return f.commitInDirectories(ctx, []*node{parent}, sharedWeight, func(m *engine.Mutation) {
-			copyPath := parent.getPath() + copyName
-			requireAbsentName(m, copyPath)
-			m.AddChange(history.Change{Kind: history.ChangeCopy, Source: source.getPath(), Path: copyPath + source.entry.suffix})
-		}, func(*history.Result) { source.copiedStamp = source.entry.stamp })
+		return f.commitInDirectories(ctx, []*node{parent}, tree.SharedWeight, func(m *engine.Mutation) {
+			copyPath := parent.GetPath() + copyName
+			tree.RequireAbsentName(m, copyPath)
+			m.AddChange(history.Change{Kind: history.ChangeCopy, Source: source.GetPath(), Path: copyPath + source.Entry.Suffix})
+		}, func(*history.Result) { source.copiedStamp = source.Entry.Stamp })
 	})
 }
 

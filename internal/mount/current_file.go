@@ -9,9 +9,10 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
-// reopening is an open that has failed with errOutdatedNode, and that the kernel repeats once. It is zero if there is none.
+// reopening is an open that has failed with ErrOutdatedNode, and that the kernel repeats once. It is zero if there is none.
 type reopening struct {
 	// refusedID is the node of the failed request, and lookedUpID that of the thread's last lookup since.
 	refusedID, lookedUpID uint64
@@ -32,10 +33,10 @@ func (r *reopening) recordLookup(nodeID uint64) {
 	}
 }
 
-func (r reopening) isRepeatedBy(n *node) bool { return n.id == r.lookedUpID || n.id == r.refusedID }
+func (r reopening) isRepeatedBy(n *node) bool { return n.ID == r.lookedUpID || n.ID == r.refusedID }
 
 func (f *fileSystem) expectReopening(threadID uint32, refused *node) {
-	f.threads.UpdateThread(threadID, func(sender *thread) { sender.reopening = reopening{refusedID: refused.id} })
+	f.threads.UpdateThread(threadID, func(sender *thread) { sender.reopening = reopening{refusedID: refused.ID} })
 }
 
 func (f *fileSystem) takeReopening(threadID uint32) (taken reopening, lastLookup resolvedName) {
@@ -46,7 +47,7 @@ func (f *fileSystem) takeReopening(threadID uint32) (taken reopening, lastLookup
 }
 
 // useCurrentFile calls use, with the mutex held, if n has the version that its name had at some time during the caller's system call.
-// Otherwise it returns errOutdatedNode. It reads the name itself, because only in a repetition is a lookup known to belong to the call.
+// Otherwise it returns ErrOutdatedNode. It reads the name itself, because only in a repetition is a lookup known to belong to the call.
 func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, refused reopening, withData bool, use func() error) (err error) {
 	var isUsed, isAttached bool
 	var parent *node
@@ -55,41 +56,41 @@ func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, refused reopen
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		// A node that keeps its name lacks its content only if a save on this mount has overtaken the read.
-		if isUsed = isCurrent() && n.entry.content != nil; isUsed {
+		if isUsed = isCurrent() && n.Entry.Content != nil; isUsed {
 			err = use()
 		}
-		parent, name, isAttached = n.parent, n.name, n.isAttached()
+		parent, name, isAttached = n.getParent(), n.Name, n.IsAttached()
 	}
-	useIf(func() bool { return n.id == refused.lookedUpID })
+	useIf(func() bool { return n.ID == refused.lookedUpID })
 	for !isUsed && isAttached {
 		if err := f.refreshNode(ctx, n, withData); err != nil {
 			return err
 		}
 		// After a rename on this mount, the read of the earlier name says nothing about n.
-		useIf(func() bool { return n.isAttached() && n.parent == parent && n.name == name })
+		useIf(func() bool { return n.IsAttached() && n.getParent() == parent && n.Name == name })
 	}
-	if !isUsed && n.id == refused.refusedID {
+	if !isUsed && n.ID == refused.refusedID {
 		isCurrent, err := f.refreshUnnamedFile(ctx, n)
 		if err != nil {
 			return err
 		}
-		useIf(func() bool { return isCurrent || n.isUnlinked || n.isUnpublished() && n.edit != nil })
+		useIf(func() bool { return isCurrent || n.IsUnlinked || n.IsUnpublished() && n.edit != nil })
 	}
 	if !isUsed {
-		return errOutdatedNode
+		return tree.ErrOutdatedNode
 	}
 	return err
 }
 
 // isUnusedFile reports whether n is a stored file of which no program needs a particular version. The caller holds the mutex.
 func (n *node) isUnusedFile() bool {
-	return n.fileType.IsRegular() && n.entry.isStored() && !n.isUnlinked && len(n.handles) == 0 && n.edit == nil
+	return n.FileType.IsRegular() && n.Entry.IsStored() && !n.IsUnlinked && len(n.handles) == 0 && n.edit == nil
 }
 
 // refreshUnnamedFile updates a node that the kernel may reach without a lookup: by a bind mount, or by a descriptor with O_PATH.
 // No other node can take its place there, so it adopts the current version of its file, unless it is in use.
 func (f *fileSystem) refreshUnnamedFile(ctx context.Context, n *node) (isCurrent bool, err error) {
-	found, err := f.readOwnName(ctx, n)
+	found, err := n.ReadOwnName(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -100,11 +101,11 @@ func (f *fileSystem) refreshUnnamedFile(ctx context.Context, n *node) (isCurrent
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
-	case found.fileID != n.entry.fileID:
+	case found.FileID != n.Entry.FileID:
 		return false, nil
-	case found.stamp == n.entry.stamp:
-		n.updateEntry(&found)
-	case found.version < n.entry.version:
+	case found.Stamp == n.Entry.Stamp:
+		n.UpdateEntry(&found)
+	case found.Version < n.Entry.Version:
 	case n.isUnusedFile():
 		n.adoptVersion(&found)
 	default:
@@ -128,7 +129,7 @@ func (f *fileSystem) bypassOutdatedCache(h *fileHandle, out *fuse.OpenOut) {
 		return
 	}
 	if n.hasOutdatedSize && n.hasOutdatedPages {
-		f.server.InodeNotify(n.id, withoutPages, 0)
+		f.server.InodeNotify(n.ID, withoutPages, 0)
 	}
 	// Only an open for reading has checked the kernel's size, from which an append continues.
 	n.hasOutdatedSize = n.hasOutdatedSize && !h.isReadable
@@ -139,17 +140,13 @@ func (f *fileSystem) bypassOutdatedCache(h *fileHandle, out *fuse.OpenOut) {
 	}
 }
 
-// updateDetachedFiles adds to the list of the directory n, and removes the files that are closed. The caller holds the mutex.
-func (n *node) updateDetachedFiles(added ...*node) {
-	n.detachedFiles = slices.DeleteFunc(append(n.detachedFiles, added...), func(detached *node) bool { return len(detached.handles) == 0 })
-}
-
 // findOwnEdit returns the node, or nil, in which p has unsaved content for a name of the directory n that another file has by now.
 // A program that opens its output again, as ffmpeg does, must not read another's save into its own. The caller holds the mutex.
 func (n *node) findOwnEdit(name string, p procfs.Process) *node {
-	for _, child := range slices.Backward(n.detachedFiles) {
+	for _, detached := range slices.Backward(n.DetachedFiles) {
+		child := asNode(detached)
 		e := child.edit
-		if e == nil || child.name != name || child.parent != n || child.isUnlinked || e.isAppend || e.hasFailed || e.isFenced || e.size == 0 {
+		if e == nil || child.Name != name || child.getParent() != n || child.IsUnlinked || e.isAppend || e.hasFailed || e.isFenced || e.size == 0 {
 			continue
 		}
 		if !p.IsHidden() && (e.saver == p || e.saver.UserID == p.UserID && e.writers[p.ID]) {

@@ -13,6 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // unprunedVersion is the version of content that has never been committed.
@@ -86,7 +87,7 @@ type sharedContent struct {
 	version *content.Version
 	// source is nil if version is that of the edited file itself.
 	source      *node
-	sourceStamp stamp
+	sourceStamp tree.Stamp
 }
 
 // modification is one change of a file's content.
@@ -118,10 +119,10 @@ func truncateTo(size int64) func(context.Context, *edit) error {
 // beginEdit needs both locks, unless the kernel does not know n yet.
 func (f *fileSystem) beginEdit(n *node, saver procfs.Process) {
 	n.edit = &edit{
-		draft: content.NewDraft(n.entry.content, n.volume, &f.spool), shared: sharedContent{version: n.entry.content},
-		size: n.entry.size, modTime: time.Now(), attributes: attributeChanges{},
-		saver: saver, writers: map[int]bool{}, appendState: appendState{isAppend: n.entry.isStored()},
-		inheritedFailure: n.volume.bases.findLostChange(n.getPath(), saver.UserID, n.entry.stamp),
+		draft: content.NewDraft(n.Entry.Content, n.volume, &f.spool), shared: sharedContent{version: n.Entry.Content},
+		size: n.Entry.Size, modTime: time.Now(), attributes: attributeChanges{},
+		saver: saver, writers: map[int]bool{}, appendState: appendState{isAppend: n.Entry.IsStored()},
+		inheritedFailure: n.volume.bases.findLostChange(n.GetPath(), saver.UserID, n.Entry.Stamp),
 	}
 }
 
@@ -129,7 +130,7 @@ func (f *fileSystem) beginEdit(n *node, saver procfs.Process) {
 // If h moves to a branch, the caller holds the lock of that too.
 func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinated bool) error {
 	n, previous := h.node, h.node.edit
-	isOverwrite := !change.isAppend && !isCoordinated && !n.isUnlinked
+	isOverwrite := !change.isAppend && !isCoordinated && !n.IsUnlinked
 	switch {
 	case h.isRefused:
 		return errConflict
@@ -143,11 +144,11 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 	case previous == nil:
 	case change.beginsSave && !previous.isAppend && n.hasOtherWriter(h.opener.UserID):
 		// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
-		n.detachFromParent()
-		return errOutdatedNode
+		n.DetachFromParent()
+		return tree.ErrOutdatedNode
 	case isOverwrite && n.isEditedByOtherUser(h.opener.UserID):
 		if h.isRefused = !f.separateUsers(h); h.isRefused {
-			go f.reportConflict(n.volume, n.getPath(), "")
+			go f.reportConflict(n.volume, n.GetPath(), "")
 			return errConflict
 		}
 	case isOverwrite && previous.size == 0:
@@ -214,8 +215,8 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	} else if h.isClosed && slices.Contains(n.handles, h) {
 		n.volume.lateSaves[h] = e.modTime.Add(mappingReleaseTimeout)
 	}
-	if h.changedEdit != e && !n.isUnlinked {
-		n.volume.bases.recordChange(n.getPath(), h.opener, n.entry.stamp, h.opened, !change.isAppend)
+	if h.changedEdit != e && !n.IsUnlinked {
+		n.volume.bases.recordChange(n.GetPath(), h.opener, n.Entry.Stamp, h.opened, !change.isAppend)
 	}
 	n.recordPageUse(h, h.hasDirectWrites)
 	e.lockOwner = cmp.Or(h.opener.WithLockOwner(change.lockOwner), e.lockOwner)

@@ -166,7 +166,7 @@ func (f *fileSystem) fenceEdit(n *node, l *ownedLock) {
 	defer f.mutex.Unlock()
 	if n.edit != nil && l.wasExclusive {
 		n.edit.isFenced = true
-		n.detachFromParent()
+		n.DetachFromParent()
 	}
 }
 
@@ -183,7 +183,7 @@ func (f *fileSystem) fenceOwner(v *volume, lost *ownedLock) {
 			h.isFenced = true
 			if n.edit != nil && h.hasWritten {
 				n.edit.isFenced = true
-				n.detachFromParent()
+				n.DetachFromParent()
 			}
 			go f.invalidatePages(n)
 		}

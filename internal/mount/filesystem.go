@@ -5,29 +5,26 @@ package mount
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 const (
-	// cacheTimeout is the age up to which attributes, directories and listings are used without a quorum read.
-	cacheTimeout     = time.Second
 	cacheMemoryBytes = 128 << 20
 	spoolMemoryBytes = 256 << 20
 )
 
 // fileSystem answers the kernel's requests. Its exported methods implement fuse.RawFileSystem and monitoring.Source.
 //
-// The order of locks is node.lock, volume.pathLock, fileSystem.mutex. Only the last is never held during I/O.
+// The order of locks is node.lock, volume.PathLock, fileSystem.mutex. Only the last is never held during I/O.
 type fileSystem struct {
 	fuse.RawFileSystem
 	config Config
@@ -36,13 +33,12 @@ type fileSystem struct {
 	// lifetime bounds saves and fetches, which outlast an interrupted request.
 	lifetime context.Context
 	// author is the name of the access key, for conflict copies.
-	author    string
-	owner     fuse.Owner
-	startedAt time.Time
-	cache     *content.Cache
-	spool     content.SpoolSpace
-	threads   threadTable
-	metrics   metrics
+	author  string
+	owner   fuse.Owner
+	cache   *content.Cache
+	spool   content.SpoolSpace
+	threads threadTable
+	metrics metrics
 	// releases has those that continue after their request.
 	releases sync.WaitGroup
 	// lockRecords lets the next mount of the directory fence the holders of this one's locks.
@@ -52,8 +48,8 @@ type fileSystem struct {
 	isUsedBySamba atomic.Bool
 
 	mutex          sync.Mutex
-	lastID         uint64
-	nodes          map[uint64]*node
+	tree           *tree.Tree
+	lastHandleID   uint64
 	fileHandles    map[uint64]*fileHandle
 	listingHandles map[uint64]*listing
 	// volumes has each allocation that was looked up. Its bases and locks must outlast its nodes, which the kernel may forget.
@@ -69,14 +65,16 @@ func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*
 	if err != nil {
 		return nil, fmt.Errorf("cache directory: %w", err)
 	}
-	return &fileSystem{
+	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), config: config, engine: e, lifetime: lifetime, lockRecords: records,
-		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, startedAt: time.Now(),
-		cache: content.NewCache(cacheMemoryBytes, disk),
-		spool: content.SpoolSpace{Directory: config.CacheDirectory, MaxMemoryBytes: spoolMemoryBytes},
-		nodes: map[uint64]*node{}, fileHandles: map[uint64]*fileHandle{}, listingHandles: map[uint64]*listing{},
+		owner:       fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
+		cache:       content.NewCache(cacheMemoryBytes, disk),
+		spool:       content.SpoolSpace{Directory: config.CacheDirectory, MaxMemoryBytes: spoolMemoryBytes},
+		fileHandles: map[uint64]*fileHandle{}, listingHandles: map[uint64]*listing{},
 		volumes: map[cluster.AllocationID]*volume{},
-	}, nil
+	}
+	f.tree = tree.New(&f.mutex)
+	return f, nil
 }
 
 // loadRoot creates the first node, which has fuse.FUSE_ROOT_ID. It fails if the key cannot use the allocation.
@@ -92,14 +90,14 @@ func (f *fileSystem) loadRoot(ctx context.Context) error {
 			return fmt.Errorf("mount %q: %w", f.config.Allocation, err)
 		}
 	}
-	f.addNode(root, nil, "", f.makeImplicitDirectory(f.config.Prefix))
+	f.addNode(root, nil, "", f.tree.MakeImplicitDirectory(f.config.Prefix))
 	return nil
 }
 
 func (f *fileSystem) getNode(id uint64) *node {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.nodes[id]
+	return asNode(f.tree.FindNode(id))
 }
 
 // runLocked calls action with the mutex held.
@@ -110,37 +108,24 @@ func (f *fileSystem) runLocked(action func()) {
 }
 
 // addNode replaces any child of parent with that name. The caller holds the mutex.
-func (f *fileSystem) addNode(v *volume, parent *node, name string, stored entry) *node {
-	f.lastID++
-	n := &node{id: f.lastID, volume: v, fileType: stored.fileType, lock: make(chan struct{}, 1), entry: stored}
-	if stored.fileType == fs.ModeDir {
-		if n.children = map[string]*node{}; !stored.isStored() {
-			n.unmarkedVersion = stored.version
-		}
+func (f *fileSystem) addNode(v *volume, parent *node, name string, stored tree.Entry) *node {
+	n := &node{volume: v, lock: make(chan struct{}, 1)}
+	if v == nil {
+		n.Node = f.tree.AddNode(nil, stored, n)
+	} else {
+		n.Node = f.tree.AddNode(v.Volume, stored, n)
 	}
 	if parent != nil {
-		n.attachTo(parent, name)
+		n.AttachTo(parent.Node, name)
 	}
-	f.nodes[n.id] = n
 	return n
 }
 
 func (f *fileSystem) Forget(id, lookupCount uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if n := f.nodes[id]; n != nil && n.parent != nil {
-		f.forgetNode(n, lookupCount)
-	}
-}
-
-// forgetNode needs the mutex.
-func (f *fileSystem) forgetNode(n *node, lookupCount uint64) {
-	if n.lookupCount -= lookupCount; n.lookupCount == 0 {
-		n.detachFromParent()
-		delete(f.nodes, n.id)
-		if n.volume != nil && n.volume.inodeOwnerIDs[n.entry.fileID] == n.id {
-			delete(n.volume.inodeOwnerIDs, n.entry.fileID)
-		}
+	if n := asNode(f.tree.FindNode(id)); n != nil && n.Parent != nil {
+		n.RemoveReferences(lookupCount)
 	}
 }
 
@@ -152,6 +137,6 @@ func (f *fileSystem) invalidateInodes(n *node, offset int64) {
 	var inodes []*node
 	f.runLocked(func() { inodes = n.listInodes() })
 	for _, inode := range inodes {
-		f.server.InodeNotify(inode.id, offset, 0)
+		f.server.InodeNotify(inode.ID, offset, 0)
 	}
 }

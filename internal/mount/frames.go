@@ -33,15 +33,15 @@ func makeNextFrameName(name string) string {
 
 // recordFrameOpen starts to fetch the next frames if n follows a frame that was opened before. The caller holds the mutex.
 func (f *fileSystem) recordFrameOpen(n *node) {
-	if n.entry.size <= erasure.InlineLimit {
+	if n.Entry.Size <= erasure.InlineLimit {
 		return
 	}
-	directory, nextName := n.parent, makeNextFrameName(n.name)
+	directory, nextName := n.getParent(), makeNextFrameName(n.Name)
 	if nextName == "" {
 		return
 	}
-	if directory.nextFrameNames[n.name] {
-		delete(directory.nextFrameNames, n.name)
+	if directory.nextFrameNames[n.Name] {
+		delete(directory.nextFrameNames, n.Name)
 		go f.prefetchFrames(directory, nextName)
 	} else if directory.nextFrameNames == nil || len(directory.nextFrameNames) >= maxSequenceCount {
 		directory.nextFrameNames = map[string]bool{}
@@ -51,11 +51,11 @@ func (f *fileSystem) recordFrameOpen(n *node) {
 
 func (f *fileSystem) prefetchFrames(directory *node, name string) {
 	for range prefetchedFrameCount {
-		frame, err := f.readName(f.lifetime, directory, name, false)
-		if err != nil || !frame.isPresent() || !f.cache.HasSpaceForReadAhead() {
+		frame, err := directory.ReadName(f.lifetime, name, false)
+		if err != nil || !frame.IsPresent() || !f.cache.HasSpaceForReadAhead() {
 			return
 		}
-		if !frame.content.PrefetchWhenIdle(maxPrefetchedFrameBytes) {
+		if !frame.Content.PrefetchWhenIdle(maxPrefetchedFrameBytes) {
 			return
 		}
 		name = makeNextFrameName(name)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // maxFlockedIDs bounds volume.flockedIDs.
@@ -17,7 +18,7 @@ const maxFlockedIDs = 10_000
 // handleBase says which version of its node a handle may replace. fileSystem.mutex guards it.
 type handleBase struct {
 	// base is the version that a write through the handle may replace.
-	base stamp
+	base tree.Stamp
 	// opened is when the handle was opened.
 	opened *creation
 	// isUnread means that the opener has an earlier base than that of the handle, and has read nothing since the open or the last lock.
@@ -43,9 +44,9 @@ type handleBase struct {
 
 // makeHandleBase needs the mutex.
 func makeHandleBase(n *node, opener procfs.Process, opened *creation) handleBase {
-	found := handleBase{base: n.entry.stamp, opened: opened}
-	if n.entry.isStored() {
-		found.base = cmp.Or(n.volume.bases.findBase(n.getPath(), opener, &n.entry), found.base)
+	found := handleBase{base: n.Entry.Stamp, opened: opened}
+	if n.Entry.IsStored() {
+		found.base = cmp.Or(n.volume.bases.findBase(n.GetPath(), opener, &n.Entry), found.base)
 	}
 	return found
 }
@@ -55,29 +56,29 @@ func makeHandleBase(n *node, opener procfs.Process, opened *creation) handleBase
 func (h *fileHandle) recordReadAccess() {
 	n := h.node
 	// A reader of an edit that will conflict does not see the stored version.
-	if !n.entry.isStored() || n.edit != nil && n.edit.isOutdated {
+	if !n.Entry.IsStored() || n.edit != nil && n.edit.isOutdated {
 		return
 	}
-	earlier := n.volume.bases.findOwnBase(n.getPath(), h.opener)
+	earlier := n.volume.bases.findOwnBase(n.GetPath(), h.opener)
 	if h.isWritable {
-		earlier = n.volume.bases.findBase(n.getPath(), h.opener, &n.entry)
+		earlier = n.volume.bases.findBase(n.GetPath(), h.opener, &n.Entry)
 	}
 	if h.opener.IsHidden() {
-		earlier = cmp.Or(n.volume.bases.findOtherHiddenBase(n.getPath(), h.opener.UserID, n.entry.stamp), earlier)
+		earlier = cmp.Or(n.volume.bases.findOtherHiddenBase(n.GetPath(), h.opener.UserID, n.Entry.Stamp), earlier)
 	}
 	// No read of an empty file reaches the mount.
-	if h.base, h.isUnread, h.isSuperseded = n.entry.stamp, true, false; earlier == (stamp{}) || earlier == h.base || n.entry.size == 0 {
+	if h.base, h.isUnread, h.isSuperseded = n.Entry.Stamp, true, false; earlier == (tree.Stamp{}) || earlier == h.base || n.Entry.Size == 0 {
 		h.recordRead()
 	}
 }
 
 func (h *fileHandle) recordRead() {
 	n := h.node
-	h.base, h.isUnread, h.isSuperseded, h.hasPendingTruncation = n.entry.stamp, false, false, false
+	h.base, h.isUnread, h.isSuperseded, h.hasPendingTruncation = n.Entry.Stamp, false, false, false
 	if h.hasRead = true; h.hasEarlierName {
-		n.volume.bases.recordIndirectRead(n.getPath(), h.opener, &n.entry)
+		n.volume.bases.recordIndirectRead(n.GetPath(), h.opener, &n.Entry)
 	} else {
-		n.volume.bases.recordRead(n.getPath(), h.opener, &n.entry)
+		n.volume.bases.recordRead(n.GetPath(), h.opener, &n.Entry)
 	}
 }
 
@@ -95,7 +96,7 @@ func (n *node) recordRename() {
 
 // isRenameRecent reports whether an open of n without a lookup of its present name may be for either name: it may have resolved
 // the earlier one, and the kernel's cache of that moves to the present one. The caller holds the mutex.
-func (n *node) isRenameRecent() bool { return time.Since(n.renamedAt) < 2*cacheTimeout }
+func (n *node) isRenameRecent() bool { return time.Since(n.renamedAt) < 2*tree.CacheTimeout }
 
 // recordPageRead follows a read request through reader. Its pages serve all handles of the node, and the mount does not learn which.
 // So it counts for those of the same process, and for those that were opened or locked only to read.
@@ -141,14 +142,14 @@ func (h *fileHandle) withdrawUnusedBase(isFlock bool) bool {
 		if len(flockedIDs) >= maxFlockedIDs {
 			clear(flockedIDs)
 		}
-		flockedIDs[n.entry.fileID] = true
+		flockedIDs[n.Entry.FileID] = true
 	}
 	// No cached read of an empty file reaches the mount.
 	mayHaveRead := !h.hasUnusedBase || n.getSize() == 0 && !h.hasDirectReads
-	if mayHaveRead || h.isUnread || h.opener.IsHidden() || !n.entry.isStored() {
+	if mayHaveRead || h.isUnread || h.opener.IsHidden() || !n.Entry.IsStored() {
 		return false
 	}
-	n.volume.bases.forgetRead(n.getPath(), h.opener, h.base)
+	n.volume.bases.forgetRead(n.GetPath(), h.opener, h.base)
 	h.isUnread = true
 	return true
 }
@@ -163,10 +164,10 @@ func (h *fileHandle) restoreUnusedBase() {
 // recordBackupCreation follows the creation of name in the directory n. Vim opens its file, creates NAME~, copies the file to that,
 // and overwrites it. That read must not advance its base. The caller holds the mutex.
 func (n *node) recordBackupCreation(name string, creator procfs.Process) {
-	if name, isBackup := strings.CutSuffix(name, "~"); isBackup && n.children[name] != nil {
-		for _, h := range n.children[name].handles {
+	if name, isBackup := strings.CutSuffix(name, "~"); isBackup && n.getChild(name) != nil {
+		for _, h := range n.getChild(name).handles {
 			if h.isUnread && h.opener == creator {
-				h.base, h.isUnread = stamp{}, false
+				h.base, h.isUnread = tree.Stamp{}, false
 			}
 		}
 	}
@@ -176,21 +177,21 @@ func (n *node) recordBackupCreation(name string, creator procfs.Process) {
 // The caller holds both locks.
 func (h *fileHandle) hasSeenVersion(isCoordinated bool) bool {
 	switch n := h.node; {
-	case n.volume.bases.findOwnBase(n.getPath(), h.opener) == n.entry.stamp, h.isSuperseded && isCoordinated:
+	case n.volume.bases.findOwnBase(n.GetPath(), h.opener) == n.Entry.Stamp, h.isSuperseded && isCoordinated:
 		return true
 	default:
 		// Some editors save through a handle that could read, but does not.
-		return h.base == n.entry.stamp && (!h.isUnread || !n.isContentReplaced())
+		return h.base == n.Entry.Stamp && (!h.isUnread || !n.isContentReplaced())
 	}
 }
 
 // isContentReplaced reports whether the edit of n keeps no byte of the stored version. The caller holds both locks.
 func (n *node) isContentReplaced() bool {
-	return n.edit.size == 0 || (n.entry.size > 0 && !n.edit.draft.HasUnwrittenRange())
+	return n.edit.size == 0 || (n.Entry.Size > 0 && !n.edit.draft.HasUnwrittenRange())
 }
 
 // advanceHandles follows the save of e, which has replaced previous. The caller holds both locks.
-func (f *fileSystem) advanceHandles(n *node, e *edit, previous stamp) {
+func (f *fileSystem) advanceHandles(n *node, e *edit, previous tree.Stamp) {
 	var hasSupersededReader bool
 	for _, h := range n.handles {
 		switch {
@@ -198,10 +199,10 @@ func (f *fileSystem) advanceHandles(n *node, e *edit, previous stamp) {
 			h.isUnread, h.isSuperseded = h.isReadable && h.isWritable, h.isSuperseded || h.base == previous
 			hasSupersededReader = hasSupersededReader || h.isUnread
 		case h.changedEdit == e && !e.isAppend:
-			h.base, h.isUnread, h.isSuperseded = n.entry.stamp, false, false
+			h.base, h.isUnread, h.isSuperseded = n.Entry.Stamp, false, false
 		case h.base == previous:
 			// A user's handles share their writes.
-			h.base = n.entry.stamp
+			h.base = n.Entry.Stamp
 		}
 		h.changedEdit = nil
 	}
@@ -223,7 +224,7 @@ func (h *fileHandle) listLockedFileIDs() (fileIDs []uint64) {
 // hasReadLock reports whether the opener of h has only a shared lock on its file. The caller holds the mutex.
 func (h *fileHandle) hasReadLock() bool {
 	for _, l := range h.node.volume.locks {
-		if l.key.fileID == h.node.entry.fileID && !l.wasExclusive && l.holder.isCaller(h.opener) {
+		if l.key.fileID == h.node.Entry.FileID && !l.wasExclusive && l.holder.isCaller(h.opener) {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // The kernel sends the process ID 0 for all processes outside the mount's PID namespace, so those of one user share one base.
@@ -43,27 +44,27 @@ func (t *baseTable) resistsRead(own *base) bool {
 }
 
 // findOtherHiddenBase returns a base other than current that some hidden process of userID has, or zero.
-func (t *baseTable) findOtherHiddenBase(path string, userID uint32, current stamp) stamp {
+func (t *baseTable) findOtherHiddenBase(path string, userID uint32, current tree.Stamp) tree.Stamp {
 	for _, b := range t.getBases(path) {
 		if b.holder.IsHidden() && b.holder.UserID == userID && !b.isHint && b.stamp != current {
 			return b.stamp
 		}
 	}
-	return stamp{}
+	return tree.Stamp{}
 }
 
 // findOwnerBase returns zero if only the shared base applies.
-func (t *baseTable) findOwnerBase(path string, owner procfs.Process) stamp {
+func (t *baseTable) findOwnerBase(path string, owner procfs.Process) tree.Stamp {
 	if owner.IsLockOwner() {
 		if own := findBaseOf(t.getBases(path), t.getHolder(owner)); own != nil && !t.precedesLock(own) {
 			return own.stamp
 		}
 	}
-	return stamp{}
+	return tree.Stamp{}
 }
 
 // recordOwnerRead follows a close by owner of a handle that has read seen.
-func (t *baseTable) recordOwnerRead(path string, owner procfs.Process, seen stamp) {
+func (t *baseTable) recordOwnerRead(path string, owner procfs.Process, seen tree.Stamp) {
 	reader := t.getHolder(owner)
 	t.updateBases(path, func(bases []base) []base {
 		*takeBaseOf(&bases, reader) = base{holder: reader, stamp: seen, hasRead: true, lockEpoch: t.lockEpoch}
@@ -97,9 +98,9 @@ func (h *fileHandle) recordOwnerClose(owner procfs.Process) {
 		e.lockOwner = owner
 	}
 	// The late close of an earlier version must undo neither a reload nor this mount's save by rename.
-	isLatest := n.isAttached() || !n.isUnlinked && n.volume.bases.findOwnerBase(n.getPath(), owner) == stamp{}
-	if h.hasRead && h.base == n.entry.stamp && isLatest {
-		n.volume.bases.recordOwnerRead(n.getPath(), owner, h.base)
+	isLatest := n.IsAttached() || !n.IsUnlinked && n.volume.bases.findOwnerBase(n.GetPath(), owner) == tree.Stamp{}
+	if h.hasRead && h.base == n.Entry.Stamp && isLatest {
+		n.volume.bases.recordOwnerRead(n.GetPath(), owner, h.base)
 	}
 }
 
@@ -107,10 +108,10 @@ func (h *fileHandle) recordOwnerClose(owner procfs.Process) {
 func (n *node) applyOwnerBase() {
 	e := n.edit
 	hasRead := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.hasRead && h.changedEdit == e })
-	if e.isAppend || hasRead || !n.entry.isStored() || n.trunk != nil {
+	if e.isAppend || hasRead || !n.Entry.IsStored() || n.trunk != nil {
 		return
 	}
-	if own := n.volume.bases.findOwnerBase(n.getPath(), e.lockOwner); own != (stamp{}) {
-		e.isOutdated = e.isOutdated || own != n.entry.stamp
+	if own := n.volume.bases.findOwnerBase(n.GetPath(), e.lockOwner); own != (tree.Stamp{}) {
+		e.isOutdated = e.isOutdated || own != n.Entry.Stamp
 	}
 }

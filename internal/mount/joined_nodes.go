@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // A file that was opened before and after another mount's save has two inodes in the kernel. A lock gives both the same version,
@@ -20,15 +21,15 @@ const invalidationTimeout = 5 * time.Second
 func (n *node) hasEarlierHandle(opener procfs.Process) bool {
 	isOwn := func(h *fileHandle) bool { return h.opener == opener }
 	isOwnAndJoined := func(h *fileHandle) bool { return isOwn(h) && h.kernelNode != n }
-	return slices.ContainsFunc(n.handles, isOwnAndJoined) || slices.ContainsFunc(n.parent.detachedFiles, func(earlier *node) bool {
-		return earlier != n && earlier.entry.fileID == n.entry.fileID && slices.ContainsFunc(earlier.handles, isOwn)
+	return slices.ContainsFunc(n.handles, isOwnAndJoined) || slices.ContainsFunc(n.Parent.DetachedFiles, func(earlier *tree.Node) bool {
+		return earlier != n.Node && earlier.Entry.FileID == n.Entry.FileID && slices.ContainsFunc(asNode(earlier).handles, isOwn)
 	})
 }
 
 // joinLockedNodes follows the open of h, which may be under a lock on another node of its file. The caller holds the mutex.
 func (f *fileSystem) joinLockedNodes(h *fileHandle) {
 	for _, l := range h.node.volume.locks {
-		if _, isHeld := l.GetCondition(); isHeld && l.key.fileID == h.node.entry.fileID && l.handle != nil && l.holder.isCaller(h.opener) {
+		if _, isHeld := l.GetCondition(); isHeld && l.key.fileID == h.node.Entry.FileID && l.handle != nil && l.holder.isCaller(h.opener) {
 			f.joinNodes(f.listLockedNodes(h.node, l))
 		}
 	}
@@ -36,26 +37,25 @@ func (f *fileSystem) joinLockedNodes(h *fileHandle) {
 
 // joinNodes moves the handles of nodes to the latest one, unless they differ or are in use. The caller holds the mutex.
 func (f *fileSystem) joinNodes(nodes []*node) {
-	target := slices.MaxFunc(nodes, func(a, b *node) int { return int(a.id - b.id) })
-	_, hasShownID := target.volume.shownIDs[target.entry.fileID]
+	target := slices.MaxFunc(nodes, func(a, b *node) int { return int(a.ID - b.ID) })
 	acquireIdleNode := func(n *node) bool {
-		isPlain := n.edit == nil && n.failure == nil && n.trunk == nil && len(n.branches) == 0 && !n.isUnlinked && len(n.handles) > 0
-		return isPlain && n.entry.stamp == target.entry.stamp && n.tryAcquireLock()
+		isPlain := n.edit == nil && n.failure == nil && n.trunk == nil && len(n.branches) == 0 && !n.IsUnlinked && len(n.handles) > 0
+		return isPlain && n.Entry.Stamp == target.Entry.Stamp && n.tryAcquireLock()
 	}
-	if len(nodes) == 1 || hasShownID || !f.supportsDirectIO() || !acquireIdleNode(target) {
+	if len(nodes) == 1 || target.HasShownID() || !f.supportsDirectIO() || !acquireIdleNode(target) {
 		return
 	}
 	defer target.releaseLock()
 	for _, n := range nodes {
-		if n == target || n.isAttached() || !acquireIdleNode(n) {
+		if n == target || n.IsAttached() || !acquireIdleNode(n) {
 			continue
 		}
 		for _, h := range n.handles {
 			// The kernel may forget the inode of target before such a handle ends.
 			if h.kernelNode != n {
-				f.forgetNode(n, 1)
+				n.RemoveReferences(1)
 			}
-			target.lookupCount++
+			target.LookupCount++
 			h.node, h.kernelNode.joinedNode = target, target
 		}
 		target.handles, n.handles = append(target.handles, n.handles...), nil
@@ -86,7 +86,7 @@ func (h *fileHandle) listOtherInodes() []*node {
 // mayWaitFor reports whether a change through h can wait for the pages of inode. A cached write holds one of its own, so those wait
 // in the order of the IDs. An invalidation waits for a mapped write, which therefore waits for none.
 func (c *modification) mayWaitFor(h *fileHandle, inode *node) bool {
-	return !c.isMapped() && (h.hasDirectWrites || h.kernelNode.id < inode.id)
+	return !c.isMapped() && (h.hasDirectWrites || h.kernelNode.ID < inode.ID)
 }
 
 // collectOtherPages precedes a change through h. A changed page of another inode's mapping would later overwrite it.
@@ -96,7 +96,7 @@ func (f *fileSystem) collectOtherPages(h *fileHandle, change *modification) {
 	f.runLocked(func() { others = h.listOtherInodes() })
 	for _, inode := range others {
 		if change.mayWaitFor(h, inode) {
-			f.runInvalidation(func() { f.server.InodeNotify(inode.id, change.offset, change.length) })
+			f.runInvalidation(func() { f.server.InodeNotify(inode.ID, change.offset, change.length) })
 		}
 	}
 }
@@ -141,7 +141,7 @@ func (f *fileSystem) shareChange(h *fileHandle, change *modification) {
 	})
 	for _, inode := range others {
 		invalidate := func() {
-			f.server.InodeNotify(inode.id, change.offset, change.length)
+			f.server.InodeNotify(inode.ID, change.offset, change.length)
 			f.runLocked(func() {
 				inode.unsharedChanges = slices.DeleteFunc(inode.unsharedChanges, func(other *modification) bool { return other == change })
 			})
@@ -150,12 +150,12 @@ func (f *fileSystem) shareChange(h *fileHandle, change *modification) {
 			f.runInvalidation(func() {
 				// A page fault, a writeback and sendfile end at the kernel's size without asking. See updateKernel.
 				if change.lastByte != nil {
-					f.server.InodeNotifyStoreCache(inode.id, change.lastOffset, change.lastByte)
+					f.server.InodeNotifyStoreCache(inode.ID, change.lastOffset, change.lastByte)
 				}
 				invalidate()
 			})
 		} else {
-			f.server.InodeNotify(inode.id, withoutPages, 0)
+			f.server.InodeNotify(inode.ID, withoutPages, 0)
 			go invalidate()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // The reply to a lock has no attributes, so after an adoption the kernel asks for the size at the holder's next read or lseek.
@@ -43,7 +44,7 @@ func (k *kernelSize) recordAdoptedSize(previous, adopted int64) {
 // needsEmptyCache follows a lock through h, and reports whether its first read must reach the mount. The caller holds the mutex.
 func (h *fileHandle) needsEmptyCache() bool {
 	n := h.node
-	if !h.isUnread || time.Since(n.shrunkAt) > cacheTimeout || !h.hasReadLock() {
+	if !h.isUnread || time.Since(n.shrunkAt) > tree.CacheTimeout || !h.hasReadLock() {
 		return h.isUnread
 	}
 	// Another holder may be asking for the size. Its read would have counted for h too, had it come after this lock.
@@ -77,7 +78,7 @@ func (f *fileSystem) updateKernel(ctx context.Context, n *node, isForced bool) e
 		// Otherwise a concurrent read would get the zeros behind the earlier end.
 		f.invalidatePages(n)
 		for _, inode := range shortInodes {
-			f.server.InodeNotifyStoreCache(inode.id, offset, lastByte)
+			f.server.InodeNotifyStoreCache(inode.ID, offset, lastByte)
 		}
 	}
 	f.invalidatePages(n)
@@ -102,7 +103,7 @@ func (f *fileSystem) readLastByte(ctx context.Context, n *node) (lastByte []byte
 	}
 	defer n.releaseLock()
 	var version *content.Version
-	f.runLocked(func() { version, offset = n.entry.content, n.getSize()-1 })
+	f.runLocked(func() { version, offset = n.Entry.Content, n.getSize()-1 })
 	switch lastByte = make([]byte, 1); {
 	case offset >= 0 && n.edit != nil:
 		return lastByte, offset, n.edit.draft.ReadAt(ctx, lastByte, offset)

@@ -11,11 +11,11 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// listingPageSize is small enough for a program to use a page's attributes within cacheTimeout.
+// listingPageSize is small enough for a program to use a page's attributes within CacheTimeout.
 const listingPageSize = 2000
 
 // listing is an open directory. It keeps the attributes of one page.
@@ -28,7 +28,7 @@ type listing struct {
 	// startAfter is the last stored path that was read, without the directory's.
 	startAfter string
 	isComplete bool
-	digest     listingDigest
+	digest     tree.ListingDigest
 	// localNames are those of the first page.
 	localNames map[string]bool
 }
@@ -36,25 +36,25 @@ type listing struct {
 type listedName struct {
 	name  string
 	inode uint64
-	// entry.readAt is zero if the kernel must get no attributes.
-	entry entry
+	// entry.ReadAt is zero if the kernel must get no attributes.
+	entry tree.Entry
 }
 
 func (l *listedName) makeDirEntry(offset uint64) fuse.DirEntry {
-	return fuse.DirEntry{Name: l.name, Ino: l.inode, Mode: getUnixType(l.entry.fileType), Off: offset + 1}
+	return fuse.DirEntry{Name: l.name, Ino: l.inode, Mode: getUnixType(l.entry.FileType), Off: offset + 1}
 }
 
 func (l *listing) getPageOffset() uint64 { return uint64(len(l.earlierNames)) }
 
 func (f *fileSystem) OpenDir(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, directory *node) error {
-		if err := f.enterDirectory(ctx, directory); err != nil {
+		if err := directory.EnterDirectory(ctx); err != nil {
 			return err
 		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.lastID++
-		out.Fh, f.listingHandles[f.lastID] = f.lastID, new(listing)
+		f.lastHandleID++
+		out.Fh, f.listingHandles[f.lastHandleID] = f.lastHandleID, new(listing)
 		return nil
 	})
 }
@@ -95,15 +95,15 @@ func (f *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, o
 
 func (l *listing) rewind(directory *node) {
 	l.page, l.earlierNames, l.startAfter, l.isComplete, l.localNames = nil, nil, "", false, map[string]bool{}
-	l.digest = listingDigest{}
+	l.digest = tree.ListingDigest{}
 	addName := func(name string, n *node) {
-		l.page, l.localNames[name] = append(l.page, listedName{name, n.getInode(), entry{fileType: n.fileType}}), true
+		l.page, l.localNames[name] = append(l.page, listedName{name, n.GetInode(), tree.Entry{FileType: n.FileType}}), true
 	}
 	addName(".", directory)
-	addName("..", cmp.Or(directory.parent, directory))
-	for name, child := range directory.children {
-		if child.isUnpublished() {
-			addName(name, child)
+	addName("..", cmp.Or(directory.getParent(), directory))
+	for name, child := range directory.Children {
+		if child.IsUnpublished() {
+			addName(name, asNode(child))
 		}
 	}
 }
@@ -113,8 +113,8 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 	switch {
 	case directory.volume != nil:
 		page, err = f.listFiles(ctx, directory, l)
-	case directory.parent != nil:
-		page, err = f.listSnapshots(ctx, directory.parent.volume)
+	case directory.Parent != nil:
+		page, err = f.listSnapshots(ctx, directory.getParent().volume)
 	default:
 		page, err = f.listAllocations(ctx)
 	}
@@ -128,28 +128,15 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 	return err
 }
 
-// readListing completes query, whose StartAfter is relative to directory. It also returns the path of that.
-func (f *fileSystem) readListing(ctx context.Context, directory *node, query history.Query) (string, *history.Answer, error) {
-	v := directory.volume
-	if err := v.pathLock.Acquire(ctx, sharedWeight); err != nil {
-		return "", nil, err
-	}
-	defer v.pathLock.Release(sharedWeight)
-	f.runLocked(func() { query.Path = directory.getPath() })
-	query.Kind, query.Delimiter, query.WithMarkers, query.StartAfter = history.QueryList, "/", true, query.Path+query.StartAfter
-	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
-	return query.Path, result.Answer, err
-}
-
 // listFiles reads the page after l.startAfter. It omits the names that Linux cannot represent, and those that another type has.
 func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing) (page []listedName, err error) {
 	v, startedAt := directory.volume, time.Now()
-	path, answer, err := f.readListing(ctx, directory, history.Query{StartAfter: l.startAfter, Limit: listingPageSize})
+	path, answer, err := directory.ReadListing(ctx, history.Query{StartAfter: l.startAfter, Limit: listingPageSize})
 	if err == nil {
-		err = f.confirmDirectory(ctx, directory, answer.Version)
+		err = directory.ConfirmDirectory(ctx, answer.Version)
 	}
 	if err == nil {
-		err = f.confirmUnmarkedDirectories(ctx, directory, findLastFileVersion(answer))
+		err = directory.ConfirmUnmarkedDirectories(ctx, tree.FindLastFileVersion(answer))
 	}
 	if err != nil {
 		return nil, err
@@ -160,16 +147,16 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 	}
 	for i := range answer.Entries {
 		stored := &answer.Entries[i]
-		found := f.convertEntry(stored)
-		found.version, found.readAt, l.startAfter = answer.Version, startedAt, stored.Path[len(path):]
-		name := strings.TrimSuffix(l.startAfter, found.suffix)
-		if !isListed[name] && !l.localNames[name] && checkName(path, name, 0) == nil && !strings.Contains(name, "\x00") {
-			page, isListed[name] = append(page, listedName{name, found.fileID ^ v.inodeMask, found}), true
+		found := f.tree.ConvertEntry(stored)
+		found.Version, found.ReadAt, l.startAfter = answer.Version, startedAt, stored.Path[len(path):]
+		name := strings.TrimSuffix(l.startAfter, found.Suffix)
+		if !isListed[name] && !l.localNames[name] && tree.CheckName(path, name, 0) == nil && !strings.Contains(name, "\x00") {
+			page, isListed[name] = append(page, listedName{name, found.FileID ^ v.InodeMask, found}), true
 		}
 	}
-	l.digest.addPage(path, answer, startedAt)
+	l.digest.AddPage(path, answer, startedAt)
 	if l.isComplete = !answer.Truncated; l.isComplete {
-		f.runLocked(func() { directory.recordListing(l.digest) })
+		f.runLocked(func() { directory.RecordListing(l.digest) })
 	}
 	return page, nil
 }
@@ -182,32 +169,24 @@ func fillEarlierNames(names []fuse.DirEntry, out *fuse.DirEntryList) {
 	}
 }
 
-// needsLookup reports whether found is a directory whose identity or inode number takes further reads. The caller holds the mutex.
-func (f *fileSystem) needsLookup(parent *node, name string, found *entry) bool {
-	if known := parent.children[name]; known != nil && known.fileType.IsDir() && found.fileType.IsDir() {
-		return !known.isSameDirectory(found)
-	}
-	return f.findInodeOwner(parent, name, found) != nil || f.findReturnedDirectory(parent, name, found) != nil
-}
-
 // fillListing adds names from offset on, with the attributes of those that are recent enough. The caller holds the mutex.
 func (f *fileSystem) fillListing(directory *node, names []listedName, offset uint64, out *fuse.DirEntryList) {
 	for i := range names {
 		name, found := names[i].name, &names[i].entry
-		listed, known := names[i].makeDirEntry(offset+uint64(i)), directory.children[name]
-		if known != nil && known.substituteID != 0 {
-			listed.Ino = known.getInode()
+		listed, known := names[i].makeDirEntry(offset+uint64(i)), directory.getChild(name)
+		if known != nil && known.SubstituteID != 0 {
+			listed.Ino = known.GetInode()
 		}
 		entryOut := out.AddDirLookupEntry(listed)
 		if entryOut == nil {
 			return
 		}
 		*entryOut = fuse.EntryOut{}
-		isOutdated := found.getRemainingTimeout() == 0 || found.version < directory.removalVersion
-		if isOutdated || f.needsLookup(directory, name, found) || !f.mergeEntry(known, found, nil) {
+		isOutdated := found.GetRemainingTimeout() == 0 || found.Version < directory.RemovalVersion
+		if isOutdated || directory.NeedsLookup(name, found) || !f.mergeEntry(known, found, nil) {
 			continue
 		}
-		child := directory.children[name]
+		child := directory.getChild(name)
 		if child == nil {
 			child = f.addNode(directory.volume, directory, name, *found)
 		}

@@ -66,7 +66,7 @@ func (n *node) getChangeKind() changeKind {
 	switch e := n.edit; {
 	case e != nil && e.isAppend:
 		return appendChange
-	case n.entry.size == 0 || e != nil && e.isShortened:
+	case n.Entry.Size == 0 || e != nil && e.isShortened:
 		return rewriteChange
 	default:
 		return updateChange
@@ -75,7 +75,7 @@ func (n *node) getChangeKind() changeKind {
 
 // mayGuard reports whether the next holder of l may depend on the changes of other. The caller holds the mutex.
 func (l *ownedLock) mayGuard(other *node) bool {
-	return isGuardedPath(l.handle.node.getPath(), other.getPath(), other.getChangeKind())
+	return isGuardedPath(l.handle.node.GetPath(), other.GetPath(), other.getChangeKind())
 }
 
 // isOnlyReaderOf reports whether l is a shared lock whose holder has no part in the edit of locked. Its release must not publish

@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // errDroppedCreation refuses a lock on an ID that no other mount will ever see.
@@ -28,15 +29,15 @@ func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool)
 	defer n.releaseLock()
 	var parent *node
 	var name string
-	var created entry
+	var created tree.Entry
 	var isNeeded bool
 	var failure error
 	if f.runLocked(func() {
-		parent, name, created, isNeeded = n.parent, n.name, n.entry, n.isUnpublished() && n.edit != nil && !n.isUnlinked
+		parent, name, created, isNeeded = n.getParent(), n.Name, n.Entry, n.IsUnpublished() && n.edit != nil && !n.IsUnlinked
 		if failure = omitLostAppends(n.failure); n.edit != nil && n.edit.isFenced {
 			failure = engine.ErrLockLost
 		}
-		if failure == nil && n.isUnpublished() && n.edit == nil && !n.isUnlinked {
+		if failure == nil && n.IsUnpublished() && n.edit == nil && !n.IsUnlinked {
 			failure = errDroppedCreation
 		}
 		if isForAppend {
@@ -48,18 +49,18 @@ func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool)
 	}
 	e := n.edit
 	if e.size == 0 {
-		created.attributes = e.attributes.applyTo(created.attributes)
+		created.Attributes = e.attributes.applyTo(created.Attributes)
 	}
 	err := f.commitNewEntry(ctx, parent, name, &created, nil)
 	isTaken := errors.Is(err, syscall.EEXIST)
 	lacksAttributes := isTaken && e.size == 0 && len(e.attributes) > 0
 	if isTaken {
-		created, err = f.readOwnName(ctx, n)
+		created, err = n.ReadOwnName(ctx)
 		f.runLocked(func() { isTaken = !n.isOwnEmptyCreation(&created) })
-		if err == nil && isTaken && isForAppend && (created.size > 0 || !created.isPresent() || !created.fileType.IsRegular()) {
-			return errOutdatedNode
+		if err == nil && isTaken && isForAppend && (created.Size > 0 || !created.IsPresent() || !created.FileType.IsRegular()) {
+			return tree.ErrOutdatedNode
 		}
-		if err == nil && isTaken && (!created.isPresent() || !created.fileType.IsRegular() || e.size > 0) {
+		if err == nil && isTaken && (!created.IsPresent() || !created.FileType.IsRegular() || e.size > 0) {
 			return f.saveEdit(n)
 		}
 	}
@@ -70,7 +71,7 @@ func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool)
 	if lacksAttributes {
 		if err := f.commitEditAttributes(ctx, n, &created); errors.Is(err, engine.ErrConditionFailed) {
 			// The file has lost the name. A later save of n takes the attributes from its entry.
-			created.attributes = e.attributes.applyTo(created.attributes)
+			created.Attributes = e.attributes.applyTo(created.Attributes)
 		} else if err != nil {
 			return err
 		}
@@ -78,9 +79,9 @@ func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if isTaken {
-		n.volume.shownIDs[created.fileID] = shownID{n.entry.fileID, n}
+		n.ShowIDFor(created.FileID)
 	}
-	if isTaken && created.size > 0 {
+	if isTaken && created.Size > 0 {
 		n.setAdoptedVersion(&created)
 	}
 	n.adoptCreation(&created)
@@ -93,15 +94,15 @@ func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool)
 }
 
 // isOwnEmptyCreation reports whether found is what publishName has stored for n with an unknown outcome. The caller holds the mutex.
-func (n *node) isOwnEmptyCreation(found *entry) bool {
-	return n.isUnpublished() && found.fileID == n.entry.fileID && found.size == 0
+func (n *node) isOwnEmptyCreation(found *tree.Entry) bool {
+	return n.IsUnpublished() && found.FileID == n.Entry.FileID && found.Size == 0
 }
 
 // adoptCreation makes created the base of the unpublished node n, and of its handles. The caller holds both locks.
-func (n *node) adoptCreation(created *entry) {
-	n.entry = *created
+func (n *node) adoptCreation(created *tree.Entry) {
+	n.Entry = *created
 	for _, h := range n.handles {
-		h.base = created.stamp
+		h.base = created.Stamp
 	}
 }
 
@@ -115,7 +116,7 @@ func (n *node) mayHaveMappedWrites() bool {
 func (f *fileSystem) listLockedNodes(n *node, l *ownedLock) []*node {
 	nodes := []*node{n}
 	for _, h := range f.fileHandles {
-		if other := h.node; other.volume == n.volume && other.entry.fileID == l.key.fileID && l.holder.isCaller(h.opener) {
+		if other := h.node; other.volume == n.volume && other.Entry.FileID == l.key.fileID && l.holder.isCaller(h.opener) {
 			if !slices.Contains(nodes, other) {
 				nodes = append(nodes, other)
 			}
@@ -151,7 +152,7 @@ func (f *fileSystem) collectGuardedMappings(n *node, l *ownedLock) {
 			if !l.wasExclusive || !h.isReadable || !h.isWritable || h.node.volume != n.volume || !l.holder.isCaller(h.opener) {
 				continue
 			}
-			if h.node.entry.fileID == l.key.fileID {
+			if h.node.Entry.FileID == l.key.fileID {
 				// A close that ends the lock writes only the pages of its own inode.
 				if h.node != n || len(n.listInodes()) > 1 {
 					nodes[h.node] = true
@@ -176,9 +177,9 @@ func (f *fileSystem) collectUnlessLocked(n *node, l *ownedLock) {
 		mayHaveLargerSize := !n.shrunkAt.IsZero() || len(n.listInodes()) > 1
 		for _, other := range n.volume.locks {
 			_, isHeld := other.GetCondition()
-			isOtherFile := other.key.fileID == n.entry.fileID && other.key.fileID != l.key.fileID
+			isOtherFile := other.key.fileID == n.Entry.FileID && other.key.fileID != l.key.fileID
 			// The release of a shared lock collects nothing.
-			mayNeedSize := other.wasExclusive && mayHaveLargerSize || time.Since(n.shrunkAt) < cacheTimeout
+			mayNeedSize := other.wasExclusive && mayHaveLargerSize || time.Since(n.shrunkAt) < tree.CacheTimeout
 			isLocked = isLocked || isHeld && isOtherFile && mayNeedSize && l.holder.isCaller(other.holder.opener)
 		}
 	})
@@ -214,7 +215,7 @@ func (f *fileSystem) shareSave(ctx context.Context, h *fileHandle) {
 	lockHandles := map[*ownedLock]*fileHandle{}
 	f.runLocked(func() {
 		for _, l := range h.locks {
-			if _, isHeld := l.GetCondition(); isHeld && h.hasWritten && l.key.fileID == h.node.entry.fileID && l.handle != nil {
+			if _, isHeld := l.GetCondition(); isHeld && h.hasWritten && l.key.fileID == h.node.Entry.FileID && l.handle != nil {
 				lockHandles[l] = l.handle
 			}
 		}
@@ -222,15 +223,15 @@ func (f *fileSystem) shareSave(ctx context.Context, h *fileHandle) {
 	for l, locking := range lockHandles {
 		// The save has succeeded, so only the reads of the other nodes fail.
 		if f.refreshLockedNodes(ctx, locking, l, f.getHandleNode(h)) != nil {
-			f.runLocked(func() { f.markUnrefreshed(locking, l, h.node.entry.stamp) })
+			f.runLocked(func() { f.markUnrefreshed(locking, l, h.node.Entry.Stamp) })
 		}
 	}
 }
 
 // markUnrefreshed fails the holder's reads of each node of l that lacks current, until its next lock. The caller holds the mutex.
-func (f *fileSystem) markUnrefreshed(locking *fileHandle, l *ownedLock, current stamp) {
+func (f *fileSystem) markUnrefreshed(locking *fileHandle, l *ownedLock, current tree.Stamp) {
 	for _, n := range f.listLockedNodes(locking.node, l) {
-		if n.entry.stamp == current {
+		if n.Entry.Stamp == current {
 			continue
 		}
 		for _, h := range n.handles {
@@ -244,26 +245,26 @@ func (f *fileSystem) markUnrefreshed(locking *fileHandle, l *ownedLock, current 
 func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *ownedLock, saved *node) error {
 	var holder *lockHolder
 	var nodes []*node
-	paths, previousStamps := map[*node]string{}, map[*node]stamp{}
+	paths, previousStamps := map[*node]string{}, map[*node]tree.Stamp{}
 	f.runLocked(func() {
 		holder, nodes = l.holder, slices.DeleteFunc(f.listLockedNodes(h.node, l), func(n *node) bool {
-			return saved != nil && (n.edit != nil || n.entry.stamp == saved.entry.stamp || saved.edit != nil)
+			return saved != nil && (n.edit != nil || n.Entry.Stamp == saved.Entry.Stamp || saved.edit != nil)
 		})
 		for _, n := range nodes {
-			paths[n], previousStamps[n] = n.getPath(), n.entry.stamp
+			paths[n], previousStamps[n] = n.GetPath(), n.Entry.Stamp
 		}
 	})
-	entries := map[string]entry{}
+	entries := map[string]tree.Entry{}
 	for _, n := range nodes {
 		current, isRead := entries[paths[n]]
 		if !isRead {
 			var err error
-			if current, err = f.readOwnName(ctx, n); err != nil {
+			if current, err = n.ReadOwnName(ctx); err != nil {
 				return err
 			}
 			entries[paths[n]] = current
 		}
-		if current.fileID == previousStamps[n].fileID && current.stamp != previousStamps[n] {
+		if current.FileID == previousStamps[n].FileID && current.Stamp != previousStamps[n] {
 			if err := f.confirmOtherHolders(ctx, n, l.key.fileID); err != nil {
 				return err
 			}
@@ -278,11 +279,11 @@ func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *o
 
 // refreshLockedNode gives n the content current, which was read when n had previous, unless n has changes to an earlier one.
 // isHeld selects the handles of the lock's holder.
-func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous stamp, current entry, isHeld func(*fileHandle) bool) error {
+func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous tree.Stamp, current tree.Entry, isHeld func(*fileHandle) bool) error {
 	f.expireReplacedName(n, &current)
 	// A changed page of a mapping must become an edit of its own version, or it would overwrite a part of the current one.
 	var hasOutdatedPages bool
-	if f.runLocked(func() { hasOutdatedPages = current.stamp != n.entry.stamp && n.mayHaveMappedWrites() }); hasOutdatedPages {
+	if f.runLocked(func() { hasOutdatedPages = current.Stamp != n.Entry.Stamp && n.mayHaveMappedWrites() }); hasOutdatedPages {
 		f.invalidatePages(n)
 	}
 	if err := n.acquireLock(ctx); err != nil {
@@ -290,27 +291,27 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous st
 	}
 	var hasOthersEdit, hasShorterEdit, needsEmptyCache bool
 	f.runLocked(func() {
-		if isOvertaken := n.entry.stamp != previous && current.version < n.entry.version; isOvertaken {
-			current = n.entry
+		if isOvertaken := n.Entry.Stamp != previous && current.Version < n.Entry.Version; isOvertaken {
+			current = n.Entry
 		}
-		if current.stamp == n.entry.stamp && n.edit == nil {
-			n.updateEntry(&current)
+		if current.Stamp == n.Entry.Stamp && n.edit == nil {
+			n.UpdateEntry(&current)
 		}
 		handles := slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool { return !isHeld(h) })
 		for _, h := range handles {
-			if current.fileID == n.entry.fileID && n.adoptLockedVersion(&current, h) {
+			if current.FileID == n.Entry.FileID && n.adoptLockedVersion(&current, h) {
 				needsEmptyCache = true
 			}
 		}
 		// After a truncation, no earlier content can be read.
-		isTruncated := current.fileID == n.entry.fileID && n.edit != nil && n.edit.size == 0
-		isUnrefreshed := current.stamp != n.entry.stamp && !n.isUnlinked && !isTruncated
+		isTruncated := current.FileID == n.Entry.FileID && n.edit != nil && n.edit.size == 0
+		isUnrefreshed := current.Stamp != n.Entry.Stamp && !n.IsUnlinked && !isTruncated
 		for _, h := range handles {
 			h.isUnrefreshed = isUnrefreshed
 		}
-		hasOthersEdit = isUnrefreshed && current.fileID == n.entry.fileID && n.isEditReadWithoutSave(handles)
+		hasOthersEdit = isUnrefreshed && current.FileID == n.Entry.FileID && n.isEditReadWithoutSave(handles)
 		// The kernel sends no read beyond its size, so the holder would find the end of the file there instead of ESTALE.
-		hasShorterEdit = isUnrefreshed && current.fileID == n.entry.fileID && n.edit != nil && n.edit.size < current.size &&
+		hasShorterEdit = isUnrefreshed && current.FileID == n.Entry.FileID && n.edit != nil && n.edit.size < current.Size &&
 			slices.ContainsFunc(handles, func(h *fileHandle) bool { return h.isReadable })
 		needsEmptyCache = needsEmptyCache || isUnrefreshed
 	})
@@ -337,40 +338,40 @@ func (n *node) isEditReadWithoutSave(handles []*fileHandle) bool {
 
 // expireReplacedName ends the kernel's caching of the name of n if that is now current, another file.
 // Programs that delete their lock file compare its inode number with that of the name once they have the lock.
-func (f *fileSystem) expireReplacedName(n *node, current *entry) {
+func (f *fileSystem) expireReplacedName(n *node, current *tree.Entry) {
 	var parentID uint64
 	var name string
 	var isCached bool
 	if f.runLocked(func() {
-		parentID, name, isCached = n.parent.id, n.name, current.fileID != n.entry.fileID && !n.cachedAt.IsZero()
+		parentID, name, isCached = n.Parent.ID, n.Name, current.FileID != n.Entry.FileID && !n.CachedAt.IsZero()
 	}); isCached {
 		f.server.EntryNotify(parentID, name)
 	}
 }
 
 // adoptLockedVersion counts the lock as another open of h. The caller holds both locks of n.
-func (n *node) adoptLockedVersion(current *entry, h *fileHandle) (needsEmptyCache bool) {
-	ownBase := n.volume.bases.findOwnBase(n.getPath(), h.opener)
+func (n *node) adoptLockedVersion(current *tree.Entry, h *fileHandle) (needsEmptyCache bool) {
+	ownBase := n.volume.bases.findOwnBase(n.GetPath(), h.opener)
 	switch e := n.edit; {
-	case current.stamp == n.entry.stamp:
+	case current.Stamp == n.Entry.Stamp:
 	case e == nil || e.isAppend:
 		n.adoptVersion(current)
-	case e.size == 0 && ownBase == stamp{}:
+	case e.size == 0 && ownBase == tree.Stamp{}:
 		// The truncation of an open that waited for the lock takes effect now.
-		n.entry = *current
+		n.Entry = *current
 	default:
 		return false
 	}
 	// The first read through a handle that only holds the lock, as that of flock(1) does, reaches the mount.
-	if h.hasUnusedBase && h.isUnread && !h.isWritable && n.entry.size > 0 {
+	if h.hasUnusedBase && h.isUnread && !h.isWritable && n.Entry.Size > 0 {
 		return false
 	}
 	if h.isReadable {
 		h.recordReadAccess()
 		return h.needsEmptyCache()
 	}
-	if ownBase == (stamp{}) {
-		h.base = current.stamp
+	if ownBase == (tree.Stamp{}) {
+		h.base = current.Stamp
 	}
 	return false
 }

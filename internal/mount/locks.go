@@ -36,7 +36,7 @@ type lockKey struct {
 
 // makeLockKey needs the mutex.
 func makeLockKey(n *node, in *fuse.LkIn) lockKey {
-	return lockKey{fileID: n.entry.fileID, owner: in.Owner, isByteRange: in.LkFlags&fuse.LK_FLOCK == 0}
+	return lockKey{fileID: n.Entry.FileID, owner: in.Owner, isByteRange: in.LkFlags&fuse.LK_FLOCK == 0}
 }
 
 // ownedLock is the lock of one owner on one file. fileSystem.mutex guards its fields.
@@ -72,7 +72,7 @@ func convertLockRange(lock *fuse.FileLock) history.LockRange {
 func newLock(n *node, key lockKey, locker procfs.Process, onLost func()) *engine.Lock {
 	v := n.volume
 	return v.Handle.NewLock(engine.LockOptions{
-		Allocation: v.Allocation, FileID: key.fileID, Path: n.getPath(), ProcessID: uint32(locker.ID), IsByteRange: key.isByteRange,
+		Allocation: v.Allocation, FileID: key.fileID, Path: n.GetPath(), ProcessID: uint32(locker.ID), IsByteRange: key.isByteRange,
 		Timeout: v.Timeout, OnLost: onLost,
 	})
 }
@@ -94,7 +94,7 @@ func (f *fileSystem) beginLockUse(ctx context.Context, n *node, in *fuse.LkIn) (
 				l, v.locks[key] = created, created
 			}
 			if isReleased = l.isReleased; isReleased == nil {
-				holder.inode = n.getInode()
+				holder.inode = n.GetInode()
 				l.handle, l.holder = h, holder
 				l.wasExclusive = l.wasExclusive || in.Lk.Typ == syscall.F_WRLCK
 				l.useCount++
@@ -125,7 +125,7 @@ func (f *fileSystem) endLockUse(v *volume, l *ownedLock) {
 // GetLk reports no process ID, because the holder may be on another machine.
 func (f *fileSystem) GetLk(interrupted <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
-		if out.Lk.Typ = syscall.F_UNLCK; n.volume.isSnapshot() {
+		if out.Lk.Typ = syscall.F_UNLCK; n.volume.IsSnapshot() {
 			return nil
 		}
 		var l *engine.Lock
@@ -161,7 +161,7 @@ func (f *fileSystem) SetLkw(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Sta
 func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait time.Duration) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		n := f.getHandleNode(f.getHandle(in.Fh))
-		if n.volume.isSnapshot() {
+		if n.volume.IsSnapshot() {
 			return checkSnapshotLock(in)
 		}
 		requested, isByteRange := convertLockRange(&in.Lk), in.LkFlags&fuse.LK_FLOCK == 0
@@ -248,7 +248,7 @@ func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history
 	f.runLocked(func() {
 		for _, l := range n.volume.locks {
 			// A node that has become a conflict copy has another ID.
-			if l.handle != nil && (l.key.fileID == n.entry.fileID || l.handle.node == n) && isSelected(l) {
+			if l.handle != nil && (l.key.fileID == n.Entry.FileID || l.handle.node == n) && isSelected(l) {
 				l.useCount++
 				previousReleases[l], l.isReleased = l.isReleased, isReleased
 			}
@@ -296,7 +296,7 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 	var others, locked []*node
 	f.runLocked(func() {
 		for _, h := range f.fileHandles {
-			if e := h.node.edit; e != nil && e.savingLocks[l] && l.mayGuard(h.node) && !h.node.isUnlinked && !slices.Contains(others, h.node) {
+			if e := h.node.edit; e != nil && e.savingLocks[l] && l.mayGuard(h.node) && !h.node.IsUnlinked && !slices.Contains(others, h.node) {
 				others = append(others, h.node)
 			}
 		}

@@ -20,7 +20,7 @@ func (h *fileHandle) listMappableHandles() []*fileHandle {
 // hasWriteLock reports whether the opener of h holds an exclusive lock on its file. The caller holds the mutex.
 func (h *fileHandle) hasWriteLock() bool {
 	for _, l := range h.node.volume.locks {
-		if _, isHeld := l.GetCondition(); isHeld && l.key.fileID == h.node.entry.fileID && l.wasExclusive && l.holder.isCaller(h.opener) {
+		if _, isHeld := l.GetCondition(); isHeld && l.key.fileID == h.node.Entry.FileID && l.wasExclusive && l.holder.isCaller(h.opener) {
 			return true
 		}
 	}
@@ -55,8 +55,8 @@ func (e *edit) bindMappedWrite(h *fileHandle, change *modification) {
 	for _, other := range h.listMappableHandles() {
 		e.bindEdit(other, change)
 		other.mayHaveWrittenPages = true
-		if !hasWriteLock && other.opener != h.opener && other.base != n.entry.stamp && !other.isSuperseded {
-			e.isOutdated = e.isOutdated || n.volume.bases.findOwnBase(n.getPath(), other.opener) != n.entry.stamp
+		if !hasWriteLock && other.opener != h.opener && other.base != n.Entry.Stamp && !other.isSuperseded {
+			e.isOutdated = e.isOutdated || n.volume.bases.findOwnBase(n.GetPath(), other.opener) != n.Entry.Stamp
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // fileHandle is one open file description.
@@ -99,7 +99,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 	}
 	if isEmptyCreation {
 		if err := f.publishName(ctx, n, true); err != nil {
-			if errors.Is(err, errOutdatedNode) && !refused.isRepeatedBy(n) {
+			if errors.Is(err, tree.ErrOutdatedNode) && !refused.isRepeatedBy(n) {
 				f.expectReopening(header.Pid, n)
 			}
 			return err
@@ -110,20 +110,20 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 		if err := n.checkAccess(header.Uid, mask); err != nil {
 			return err
 		}
-		own := n.parent.findOwnEdit(n.name, opener)
+		own := n.getParent().findOwnEdit(n.Name, opener)
 		if own != nil && own.getKernelNode() != n && !refused.isRepeatedBy(n) {
-			return errOutdatedNode
+			return tree.ErrOutdatedNode
 		}
 		// copy_file_range and sendfile end at the kernel's size without asking. The lookup of the repetition sets it.
 		if isRead && n.hasOutdatedSize && n.shownSize != n.getSize() && !refused.isRepeatedBy(n) && !opener.IsHidden() {
-			return errOutdatedNode
+			return tree.ErrOutdatedNode
 		}
 		// A read gives a base for the name that its program has opened, which the repetition resolves again.
-		isResolved := !isRead || opener.IsHidden() || lastLookup == resolvedName{n.id, n.parent.id, n.name}
+		isResolved := !isRead || opener.IsHidden() || lastLookup == resolvedName{n.ID, n.Parent.ID, n.Name}
 		if !isResolved && n.isRenameRecent() && !refused.isRepeatedBy(n) {
-			return errOutdatedNode
+			return tree.ErrOutdatedNode
 		}
-		hasEarlierName := !isResolved && (n.hasUnresolvedName || refused.lookedUpID == n.id && n.isRenameRecent())
+		hasEarlierName := !isResolved && (n.hasUnresolvedName || refused.lookedUpID == n.ID && n.isRenameRecent())
 		n.hasHadReader = n.hasHadReader || isRead
 		if own != nil && own.trunk == n {
 			h = f.addHandle(own, opener, flags, hasEarlierName, out)
@@ -132,7 +132,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 		h = f.addHandle(n, opener, flags, hasEarlierName, out)
 		f.bypassOutdatedCache(h, out)
 		f.joinLockedNodes(h)
-		if isRead && n.entry.isStored() {
+		if isRead && n.Entry.IsStored() {
 			f.recordFrameOpen(n)
 		}
 		return nil
@@ -145,7 +145,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 			f.releaseHandle(out.Fh)
 		}
 	}
-	if errors.Is(err, errOutdatedNode) && !refused.isRepeatedBy(n) {
+	if errors.Is(err, tree.ErrOutdatedNode) && !refused.isRepeatedBy(n) {
 		f.expectReopening(header.Pid, n)
 	}
 	return err
@@ -153,14 +153,14 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 
 // addHandle needs the mutex.
 func (f *fileSystem) addHandle(n *node, opener procfs.Process, flags uint32, hasEarlierName bool, out *fuse.OpenOut) *fileHandle {
-	opened := &creation{startedAt: time.Now(), minVersion: n.entry.version}
+	opened := &creation{startedAt: time.Now(), minVersion: n.Entry.Version}
 	h := &fileHandle{node: n, kernelNode: n.getKernelNode(), opener: opener, handleBase: makeHandleBase(n, opener, opened)}
 	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
 	h.isAppend, h.hasEarlierName = h.isWritable && flags&syscall.O_APPEND != 0, hasEarlierName
-	f.lastID++
-	out.Fh, f.fileHandles[f.lastID], n.handles = f.lastID, h, append(n.handles, h)
+	f.lastHandleID++
+	out.Fh, f.fileHandles[f.lastHandleID], n.handles = f.lastHandleID, h, append(n.handles, h)
 	if h.isReadable && flags&syscall.O_TRUNC == 0 {
-		h.hasUnusedBase = n.volume.bases.findOwnBase(n.getPath(), opener) == stamp{}
+		h.hasUnusedBase = n.volume.bases.findOwnBase(n.GetPath(), opener) == tree.Stamp{}
 		h.recordReadAccess()
 	}
 	if !h.isUnread {
@@ -175,7 +175,7 @@ func (f *fileSystem) addHandle(n *node, opener procfs.Process, flags uint32, has
 	hasUnreadWriter := slices.ContainsFunc(n.handles, func(other *fileHandle) bool {
 		return other.isWritable && other.isUnread && other.opener != opener
 	})
-	if (mayNeedBranch || hasUnreadWriter || n.hasEarlierHandle(opener) || n.volume.flockedIDs[n.entry.fileID]) && f.supportsDirectIO() {
+	if (mayNeedBranch || hasUnreadWriter || n.hasEarlierHandle(opener) || n.volume.flockedIDs[n.Entry.FileID]) && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	f.bypassCacheForAppends(h, flags, out)
@@ -190,16 +190,15 @@ func (f *fileSystem) removeHandle(n *node, id uint64) {
 	removed := f.fileHandles[id]
 	n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == removed })
 	delete(f.fileHandles, id)
-	maps.DeleteFunc(n.volume.shownIDs, func(_ uint64, shown shownID) bool { return len(shown.node.handles) == 0 })
 	n.releaseSavedContent()
-	n.parent.updateDetachedFiles()
+	n.RecordRelease()
 	f.removeUnusedBranch(n)
 }
 
 // releaseSavedContent keeps the nodes that only the kernel's cache refers to small. The caller holds the mutex.
 func (n *node) releaseSavedContent() {
-	if len(n.handles) == 0 && n.entry.content != nil && n.entry.content.GetMemorySize() > 0 {
-		n.entry.content = nil
+	if len(n.handles) == 0 && n.Entry.Content != nil && n.Entry.Content.GetMemorySize() > 0 {
+		n.Entry.Content = nil
 	}
 }
 
@@ -213,40 +212,40 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 			return err
 		}
 		var lookupVersion uint64
-		f.runLocked(func() { lookupVersion = parent.lookupVersion })
-		if err := f.confirmDirectory(ctx, parent, lookupVersion); err != nil {
+		f.runLocked(func() { lookupVersion = parent.LookupVersion })
+		if err := parent.ConfirmDirectory(ctx, lookupVersion); err != nil {
 			return err
 		}
-		created, opener, startedAt := makeNewEntry(fs.FileMode(in.Mode).Perm()), f.threads.findProcess(&in.InHeader), time.Now()
+		created, opener, startedAt := tree.MakeNewEntry(fs.FileMode(in.Mode).Perm()), f.threads.findProcess(&in.InHeader), time.Now()
 		var inheritedFailure syscall.Errno
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND|syscall.O_TRUNC) == syscall.O_APPEND {
 			f.runLocked(func() {
-				inheritedFailure = parent.volume.bases.findLostChange(parent.getPath()+name, opener.UserID, stamp{})
+				inheritedFailure = parent.volume.bases.findLostChange(parent.GetPath()+name, opener.UserID, tree.Stamp{})
 			})
 		}
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {
 			err := f.commitNewEntry(ctx, parent, name, &created, nil)
 			if errors.Is(err, syscall.EEXIST) && in.Flags&syscall.O_EXCL == 0 {
 				f.expectReopening(in.Pid, parent)
-				return errOutdatedNode
+				return tree.ErrOutdatedNode
 			}
 			if err != nil {
 				return err
 			}
 		}
-		created.content = content.NewVersion(parent.volume.MakeSource(engine.ReadFile{Version: unprunedVersion}), nil)
+		created.Content = content.NewVersion(parent.volume.MakeSource(engine.ReadFile{Version: unprunedVersion}), nil)
 		defer func() { f.bindCreation(f.getHandle(out.Fh)) }()
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		parent.recordNameChange()
+		parent.RecordNameChange()
 		n := f.addNode(parent.volume, parent, name, created)
 		parent.recordBackupCreation(name, opener)
-		n.creation = &creation{startedAt: startedAt, minVersion: max(created.version, parent.lookupVersion)}
-		n.volume.bases.recordChange(n.getPath(), opener, created.stamp, n.creation, false)
-		n.volume.bases.recordInheritedFailure(n.getPath(), opener, inheritedFailure)
+		n.creation = &creation{startedAt: startedAt, minVersion: max(created.Version, parent.LookupVersion)}
+		n.volume.bases.recordChange(n.GetPath(), opener, created.Stamp, n.creation, false)
+		n.volume.bases.recordInheritedFailure(n.GetPath(), opener, inheritedFailure)
 		if in.Flags&syscall.O_EXCL != 0 {
-			n.volume.bases.recordSave(n.getPath(), opener, created.stamp, &created)
-		} else if !created.isStored() {
+			n.volume.bases.recordSave(n.GetPath(), opener, created.Stamp, &created)
+		} else if !created.IsStored() {
 			f.beginEdit(n, opener)
 			n.edit.isOnlyCreation = in.Flags&syscall.O_TRUNC == 0
 		}
@@ -266,7 +265,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		}
 		// The kernel may forget the inode once it has the reply.
 		if hasLock {
-			h.kernelNode.lookupCount++
+			h.kernelNode.LookupCount++
 		}
 	})
 	if !hasLock {
@@ -274,7 +273,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		return
 	}
 	f.releases.Go(func() {
-		defer f.Forget(h.kernelNode.id, 1)
+		defer f.Forget(h.kernelNode.ID, 1)
 		f.releaseHandle(id)
 	})
 }
@@ -297,11 +296,11 @@ func (f *fileSystem) releaseHandle(id uint64) {
 		f.finishEdit(n)
 	}
 	if h.kernelNode != n.getKernelNode() {
-		f.Forget(n.id, 1) // See joinNodes.
+		f.Forget(n.ID, 1) // See joinNodes.
 	}
 }
 
 // isEditAbandoned reports whether n has an edit that no handle can continue or, after an unlink, read. The caller holds the mutex.
 func (n *node) isEditAbandoned() bool {
-	return n.edit != nil && !slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWritable || n.isUnlinked })
+	return n.edit != nil && !slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWritable || n.IsUnlinked })
 }

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // quotaEstimate lets a write fail that its save would, because many programs ignore the error of close. fileSystem.mutex guards it.
 type quotaEstimate struct {
-	// quotaBytes is 0 unless the allocation had a quota at readAt. usedBytes includes this mount's saves since.
+	// quotaBytes is 0 unless the allocation had a quota at ReadAt. usedBytes includes this mount's saves since.
 	quotaBytes, usedBytes int64
 	// These are the same for the total quota, which counts all written bytes.
 	totalQuotaBytes, totalBytes int64
@@ -49,7 +50,7 @@ func (f *fileSystem) readState(ctx context.Context, v *volume) (*history.State, 
 
 // loadQuota is the first reading for v. It waits only briefly, because a mount starts without a quorum too.
 func (f *fileSystem) loadQuota(ctx context.Context, v *volume) {
-	ctx, cancel := context.WithTimeout(ctx, cacheTimeout)
+	ctx, cancel := context.WithTimeout(ctx, tree.CacheTimeout)
 	defer cancel()
 	_, _ = f.readState(ctx, v) // The first refused save causes another.
 }
@@ -58,7 +59,7 @@ func (f *fileSystem) loadQuota(ctx context.Context, v *volume) {
 func (f *fileSystem) refreshQuota(ctx context.Context, v *volume) (err error) {
 	var isNeeded bool
 	if f.runLocked(func() {
-		isNeeded = v.quota.hasRefusal || (v.quota.quotaBytes != 0 || v.quota.totalQuotaBytes != 0) && time.Since(v.quota.readAt) > cacheTimeout
+		isNeeded = v.quota.hasRefusal || (v.quota.quotaBytes != 0 || v.quota.totalQuotaBytes != 0) && time.Since(v.quota.readAt) > tree.CacheTimeout
 	}); isNeeded {
 		_, err = f.readState(ctx, v)
 	}
@@ -74,7 +75,7 @@ func (f *fileSystem) checkQuota(ctx context.Context, h *fileHandle, offset, size
 	isExceeded := func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return !n.isUnlinked && n.volume.quota.isExceededBy(end-n.entry.size, writtenBytes) && len(h.listLockedFileIDs()) == 0
+		return !n.IsUnlinked && n.volume.quota.isExceededBy(end-n.Entry.Size, writtenBytes) && len(h.listLockedFileIDs()) == 0
 	}
 	if !isExceeded() {
 		return nil

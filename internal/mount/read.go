@@ -10,6 +10,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 func clipBuffer(buffer []byte, offset, fileSize int64) []byte {
@@ -20,17 +21,17 @@ func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer [
 	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) (err error) {
 		h := f.getHandle(in.Fh)
 		end := int64(in.Offset) + int64(in.Size)
-		var previous stamp
+		var previous tree.Stamp
 		var isCurrent bool
 		f.runLocked(func() {
-			previous, isCurrent = h.base, h.base == h.node.entry.stamp && h.node.edit != nil && h.node.edit.isAppend
+			previous, isCurrent = h.base, h.base == h.node.Entry.Stamp && h.node.edit != nil && h.node.edit.isAppend
 		})
 		if err := f.publishReadAppends(ctx, f.getHandleNode(h), end); err != nil {
 			return err
 		}
 		// A read that has published another user's appends, and returns all of them, has seen that version.
 		f.runLocked(func() {
-			if n := h.node; isCurrent && h.base == previous && n.entry.stamp != previous && n.edit == nil && end >= n.entry.size {
+			if n := h.node; isCurrent && h.base == previous && n.Entry.Stamp != previous && n.edit == nil && end >= n.Entry.Size {
 				h.recordRead()
 			}
 		})
@@ -63,7 +64,7 @@ func (f *fileSystem) readFile(ctx context.Context, h *fileHandle, buffer []byte,
 		var hasEdit, isFenced, isUnrefreshed bool
 		f.runLocked(func() {
 			n := h.node
-			if version, hasEdit, isFenced, isUnrefreshed = n.entry.content, n.edit != nil, h.isFenced, h.isUnrefreshed; !isUnrefreshed {
+			if version, hasEdit, isFenced, isUnrefreshed = n.Entry.Content, n.edit != nil, h.isFenced, h.isUnrefreshed; !isUnrefreshed {
 				n.recordPageRead(h)
 			}
 		})
@@ -95,15 +96,15 @@ func (f *fileSystem) readFile(ctx context.Context, h *fileHandle, buffer []byte,
 func (f *fileSystem) Readlink(interrupted <-chan struct{}, header *fuse.InHeader) (target []byte, _ fuse.Status) {
 	status := f.serveRequest(interrupted, header, func(ctx context.Context, n *node) error {
 		var version *content.Version
-		if f.runLocked(func() { version = n.entry.content }); version == nil {
+		if f.runLocked(func() { version = n.Entry.Content }); version == nil {
 			if err := f.refreshNode(ctx, n, false); err != nil {
 				return err
 			}
-			f.runLocked(func() { version = n.entry.content })
+			f.runLocked(func() { version = n.Entry.Content })
 		}
 		switch {
 		case version == nil:
-			return errOutdatedNode
+			return tree.ErrOutdatedNode
 		case version.GetSize() >= syscall.PathMax:
 			return syscall.ENAMETOOLONG
 		default:

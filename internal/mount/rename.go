@@ -14,6 +14,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -35,7 +36,7 @@ type rename struct {
 	// replacesOtherType means that a file is expected to replace a symbolic link, or the reverse.
 	replacesOtherType bool
 	// replaced, unless nil, is what the new name had when the sender created the source. It applies if the sender has no base.
-	replaced *entry
+	replaced *tree.Entry
 }
 
 func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -56,16 +57,16 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 		if r.source, err = f.findChild(ctx, oldParent, oldName); err != nil {
 			return err
 		}
-		defer f.Forget(r.source.id, 1)
-		f.runLocked(func() { r.target = r.newParent.children[newName] })
+		defer f.Forget(r.source.ID, 1)
+		f.runLocked(func() { r.target = r.newParent.getChild(newName) })
 		if r.source == r.target {
 			// The kernel took a cached and a current node of one name for two files.
 			return nil
 		}
-		if r.source.fileType.IsDir() {
+		if r.source.FileType.IsDir() {
 			return f.renameDirectory(ctx, r)
 		}
-		r.replacesOtherType = r.target != nil && r.target.fileType != r.source.fileType
+		r.replacesOtherType = r.target != nil && r.target.FileType != r.source.FileType
 		return f.renameFile(ctx, r, oldName)
 	})
 }
@@ -75,7 +76,7 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
 	var writer *procfs.Process
 	f.runLocked(func() {
-		if n := r.source; n.entry.size > 0 && n.edit != nil && n.edit.saver != r.sender && !n.isEditAbandoned() {
+		if n := r.source; n.Entry.Size > 0 && n.edit != nil && n.edit.saver != r.sender && !n.isEditAbandoned() {
 			writer = &r.sender
 		}
 	})
@@ -86,14 +87,14 @@ func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
 func (f *fileSystem) checkSource(r *rename) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	bases, path := &r.source.volume.bases, r.source.getPath()
-	switch failure := bases.findFailure(path, r.sender.UserID, &r.source.entry); {
+	bases, path := &r.source.volume.bases, r.source.GetPath()
+	switch failure := bases.findFailure(path, r.sender.UserID, &r.source.Entry); {
 	case failure == 0 || r.source.edit != nil:
 		return nil
 	case failure == syscall.ESTALE:
 		bases.recordRefusedSource(path, r.sender)
 		return errConflict
-	case r.target == nil && r.source.entry.size > 0:
+	case r.target == nil && r.source.Entry.Size > 0:
 		// The stored content may be a whole file, such as a log that is rotated, and it replaces nothing.
 		return nil
 	default:
@@ -105,9 +106,9 @@ func (f *fileSystem) checkSource(r *rename) error {
 // checkTarget refuses to replace a file that was saved after the sender's session began to write the source, as the close of a save
 // in place would. Otherwise it sets r.replaced. It first uses the kernel's lookup, and reads the name if it is called again.
 func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
-	v, found := r.source.volume, entry{}
+	v, found := r.source.volume, tree.Entry{}
 	if r.replaced != nil {
-		if found, err = f.readName(ctx, r.newParent, r.newName, false); err != nil {
+		if found, err = r.newParent.ReadName(ctx, r.newName, false); err != nil {
 			return err
 		}
 	}
@@ -115,26 +116,26 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	var path string
 	var changeVersion uint64
 	var isChecked, isSeen bool
-	var replaced entry
+	var replaced tree.Entry
 	f.runLocked(func() {
 		if r.replaced == nil && r.target != nil {
-			found = r.target.entry
+			found = r.target.Entry
 		}
-		opened, path = v.bases.findOrigin(r.source.getPath(), r.sender, r.source.entry.stamp), r.newParent.getPath()+r.newName
+		opened, path = v.bases.findOrigin(r.source.GetPath(), r.sender, r.source.Entry.Stamp), r.newParent.GetPath()+r.newName
 		// Some libraries delete the target first, as Java's Files.move does. A file with its final name only replaces a backup.
 		replaced = found
 		deleted := v.bases.getHolder(r.sender).findDeletion(makePathKey(path))
-		if !found.isPresent() && deleted != nil && opened != nil && !opened.isMoved {
+		if !found.IsPresent() && deleted != nil && opened != nil && !opened.isMoved {
 			found = *deleted
 		}
-		isChecked = r.mayReplace && opened != nil && r.findTargetBase(path, &found) == stamp{}
-		isSeen = v.bases.isSavedByUser(path, r.sender.UserID, found.stamp)
+		isChecked = r.mayReplace && opened != nil && r.findTargetBase(path, &found) == tree.Stamp{}
+		isSeen = v.bases.isSavedByUser(path, r.sender.UserID, found.Stamp)
 		changeVersion = findExtendedVersion(v.bases.getBases(path), r.sender.UserID, &found)
 	})
-	if r.replaced = nil; !isChecked || !found.fileType.IsRegular() {
+	if r.replaced = nil; !isChecked || !found.FileType.IsRegular() {
 		return nil
 	}
-	if r.replaced = &replaced; isSeen || found.size == 0 || changeVersion <= opened.minVersion {
+	if r.replaced = &replaced; isSeen || found.Size == 0 || changeVersion <= opened.minVersion {
 		return nil
 	}
 	var version uint64
@@ -145,20 +146,20 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 	if err != nil || changeVersion <= version {
 		return err
 	}
-	// New attributes and a directory's rename advance fileVersion too. If the earlier version cannot be read, the target counts as saved.
+	// New attributes and a directory's rename advance FileVersion too. If the earlier version cannot be read, the target counts as saved.
 	query := history.Query{Kind: history.QueryFile, AtVersion: true, Version: max(version, opened.minVersion), HasRange: true}
-	f.runLocked(func() { query.Path = v.findEarlierPath(path, query.Version) })
+	f.runLocked(func() { query.Path = v.FindEarlierPath(path, query.Version) })
 	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
-	if err == nil && result.Answer.File != nil && makeEntry(path, result.Answer.File).stamp == found.stamp {
+	if err == nil && result.Answer.File != nil && tree.MakeEntry(path, result.Answer.File).Stamp == found.Stamp {
 		return nil
 	}
-	if replaced.isPresent() {
+	if replaced.IsPresent() {
 		if err := f.checkSourceBase(ctx, r); err != nil {
 			return err
 		}
 	}
 	err = f.resolveRenameConflict(ctx, r, path, true)
-	if errors.Is(err, errConflict) && !replaced.isPresent() {
+	if errors.Is(err, errConflict) && !replaced.IsPresent() {
 		return cmp.Or(f.restoreTarget(ctx, r, &found), err)
 	}
 	return err
@@ -167,33 +168,33 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 // checkSourceBase precedes a conflict of the target. That of an outdated source comes first: the target may be a backup,
 // whose conflict only a read of it would resolve.
 func (f *fileSystem) checkSourceBase(ctx context.Context, r *rename) error {
-	current, err := f.readOwnName(ctx, r.source)
-	if err != nil || !current.isStored() {
+	current, err := r.source.ReadOwnName(ctx)
+	if err != nil || !current.IsStored() {
 		return err
 	}
 	var path string
-	var base stamp
+	var base tree.Stamp
 	f.runLocked(func() {
-		path = r.source.getPath()
+		path = r.source.GetPath()
 		base = r.source.volume.bases.findRemovalBase(path, r.sender, &current)
 	})
-	if base == (stamp{}) || base == current.stamp {
+	if base == (tree.Stamp{}) || base == current.Stamp {
 		return nil
 	}
 	return f.resolveRenameConflict(ctx, r, path, false)
 }
 
 // restoreTarget undoes the sender's deletion of the target, which has turned out to be the first step of a refused save.
-func (f *fileSystem) restoreTarget(ctx context.Context, r *rename, deleted *entry) error {
-	err := f.commitInDirectories(ctx, []*node{r.newParent}, sharedWeight, func(m *engine.Mutation) {
-		path := r.newParent.getPath() + r.newName
-		requireAbsentName(m, path)
-		m.AddChange(history.Change{Kind: history.ChangeCopyVersion, Source: path, Path: path, Version: deleted.version})
+func (f *fileSystem) restoreTarget(ctx context.Context, r *rename, deleted *tree.Entry) error {
+	err := f.commitInDirectories(ctx, []*node{r.newParent}, tree.SharedWeight, func(m *engine.Mutation) {
+		path := r.newParent.GetPath() + r.newName
+		tree.RequireAbsentName(m, path)
+		m.AddChange(history.Change{Kind: history.ChangeCopyVersion, Source: path, Path: path, Version: deleted.Version})
 	}, func(*history.Result) {
-		r.source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(r.newParent.getPath()+r.newName), nil)
-		r.newParent.recordNameChange()
+		r.source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(r.newParent.GetPath()+r.newName), nil)
+		r.newParent.RecordNameChange()
 	})
-	if isNameTaken(err) {
+	if tree.IsNameTaken(err) {
 		return nil
 	}
 	return err
@@ -215,8 +216,8 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 		}
 	}
 	var isConflictCopy bool
-	if f.runLocked(func() { isConflictCopy = r.source.name != oldName }); isConflictCopy {
-		return errOutdatedNode
+	if f.runLocked(func() { isConflictCopy = r.source.Name != oldName }); isConflictCopy {
+		return tree.ErrOutdatedNode
 	}
 	if err := f.checkSource(r); err != nil {
 		return err
@@ -226,28 +227,28 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 			return err
 		}
 		var sourcePath, otherTypePath string
-		err := f.commitRename(ctx, r, sharedWeight, func(m *engine.Mutation) {
-			sourcePath, otherTypePath = r.source.getPath(), r.getOtherTypePath()
+		err := f.commitRename(ctx, r, tree.SharedWeight, func(m *engine.Mutation) {
+			sourcePath, otherTypePath = r.source.GetPath(), r.getOtherTypePath()
 			r.addFileRename(m)
 		}, r.applyFileRename)
 		if errors.Is(err, engine.ErrOutcomeUnknown) {
 			f.runLocked(r.recordUncertainRename)
 		}
-		switch failed := findFailedCondition(err); {
+		switch failed := tree.FindFailedCondition(err); {
 		case failed.Kind == 0:
 			return err
 		case failed.Kind == history.ConditionPrefixAbsent && r.mayReplace:
 			return syscall.EISDIR
-		case isNameTaken(err) && r.mayReplace:
+		case tree.IsNameTaken(err) && r.mayReplace:
 			r.isTargetDeleted, r.replacesOtherType = false, r.replacesOtherType || failed.Path == otherTypePath
 		case failed.Kind == history.ConditionPresent:
 			r.replacesOtherType = false
-		case isNameTaken(err):
+		case tree.IsNameTaken(err):
 			return syscall.EEXIST
 		case failed.Path == sourcePath && errors.Is(err, engine.ErrPathAbsent):
-			return f.explainAbsence(ctx, r.source)
+			return r.source.ExplainAbsence(ctx)
 		case failed.ContentVersion == 0:
-			return errOutdatedNode
+			return tree.ErrOutdatedNode
 		case failed.Path != sourcePath && r.replaced != nil:
 		case errors.Is(err, engine.ErrPathAbsent):
 			r.isTargetDeleted = true
@@ -259,18 +260,13 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 	}
 }
 
-// needsMarker reports whether a rename of or from the directory n stores its marker. The caller holds the mutex.
-func (n *node) needsMarker() bool {
-	return n.lacksMarker() && !n.entry.isRemoved && !n.entry.hasContentAtMarkerPath
-}
-
 // commitRename is commitInDirectories with the missing markers in the same operation, so that a refused rename stores none.
 // That of r.oldParent lets it outlast its last file. That of r.source keeps its inode number, which would otherwise follow the path.
 func (f *fileSystem) commitRename(
 	ctx context.Context, r *rename, weight int64, build func(*engine.Mutation), apply func(*history.Result),
 ) error {
 	vacated := []*node{r.oldParent}
-	if r.source.fileType.IsDir() {
+	if r.source.FileType.IsDir() {
 		vacated = append(vacated, r.source)
 	}
 	directories := append(slices.Clone(vacated), r.newParent)
@@ -278,24 +274,24 @@ func (f *fileSystem) commitRename(
 		var marked []*node
 		var hasRootMarker bool
 		err := f.commitInDirectories(ctx, directories, weight, func(m *engine.Mutation) {
-			marked = slices.DeleteFunc(slices.Clone(vacated), func(n *node) bool { return !n.needsMarker() })
+			marked = slices.DeleteFunc(slices.Clone(vacated), func(n *node) bool { return !n.NeedsMarker() })
 			for _, directory := range marked {
-				addMarker(m, directory, nil)
+				directory.AddMarker(m, nil)
 			}
-			hasRootMarker = slices.ContainsFunc(marked, (*node).isVolumeRoot)
+			hasRootMarker = slices.ContainsFunc(marked, (*node).IsVolumeRoot)
 			build(m)
 		}, func(result *history.Result) {
 			// The puts of one operation get consecutive content versions, and result has the last one.
 			markerResult := *result
 			for _, directory := range slices.Backward(marked) {
-				markerResult.FileID = directory.getMarkerID()
-				directory.entry.applyContentResult(&markerResult)
+				markerResult.FileID = directory.GetMarkerID()
+				directory.Entry.ApplyContentResult(&markerResult)
 				markerResult.ContentVersion--
 			}
 			apply(result)
 		})
 		// commitInDirectories does not read the marker of a mounted prefix, which another machine may have stored.
-		if !hasRootMarker || findFailedCondition(err) != (history.Condition{Kind: history.ConditionAbsent, Path: r.source.volume.prefix}) {
+		if !hasRootMarker || tree.FindFailedCondition(err) != (history.Condition{Kind: history.ConditionAbsent, Path: r.source.volume.Prefix}) {
 			return err
 		}
 		vacated = vacated[1:]
@@ -315,7 +311,7 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 			return err
 		}
 		defer f.runLocked(func() {
-			r.source.volume.bases.recordRefusedSource(r.source.getPath(), r.sender)
+			r.source.volume.bases.recordRefusedSource(r.source.GetPath(), r.sender)
 			r.source.volume.bases.recordRefusedTarget(conflictPath, r.sender)
 			r.source.volume.bases.recordHiddenConflict(conflictPath, r.sender, r.source.savingOwner)
 		})
@@ -325,28 +321,28 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 
 // getOtherTypePath returns the stored path of a link with the new name if the source is a file, and the reverse.
 func (r *rename) getOtherTypePath() string {
-	if r.source.entry.suffix == "" {
-		return r.newParent.getPath() + r.newName + posixattr.LinkSuffix
+	if r.source.Entry.Suffix == "" {
+		return r.newParent.GetPath() + r.newName + posixattr.LinkSuffix
 	}
-	return r.newParent.getPath() + r.newName
+	return r.newParent.GetPath() + r.newName
 }
 
 func (r *rename) addFileRename(m *engine.Mutation) {
-	bases, sourcePath, targetPath := &r.source.volume.bases, r.source.getPath(), r.newParent.getPath()+r.newName
-	if base := bases.findRemovalBase(sourcePath, r.sender, &r.source.entry); r.checksBases && base != (stamp{}) {
-		m.AddCondition(base.makeCondition(sourcePath))
+	bases, sourcePath, targetPath := &r.source.volume.bases, r.source.GetPath(), r.newParent.GetPath()+r.newName
+	if base := bases.findRemovalBase(sourcePath, r.sender, &r.source.Entry); r.checksBases && base != (tree.Stamp{}) {
+		m.AddCondition(base.MakeCondition(sourcePath))
 	}
-	m.AddCondition(stamp{fileID: r.source.entry.fileID}.makeCondition(sourcePath))
+	m.AddCondition(tree.Stamp{FileID: r.source.Entry.FileID}.MakeCondition(sourcePath))
 	if r.mayReplace {
 		m.AddCondition(history.Condition{Kind: history.ConditionPrefixAbsent, Path: targetPath + "/"})
 		base := r.findTargetBase(targetPath, r.getTargetEntry())
 		if r.replaced != nil {
-			base = r.replaced.stamp
+			base = r.replaced.Stamp
 		}
-		if r.isTargetDeleted || (r.replaced != nil && !r.replaced.isStored()) {
+		if r.isTargetDeleted || (r.replaced != nil && !r.replaced.IsStored()) {
 			m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: targetPath})
-		} else if r.checksBases && base != (stamp{}) {
-			m.AddCondition(base.makeCondition(targetPath))
+		} else if r.checksBases && base != (tree.Stamp{}) {
+			m.AddCondition(base.MakeCondition(targetPath))
 		}
 		// The history has no deletion that deletes nothing, because the change feed would report it.
 		if otherPath := r.getOtherTypePath(); r.replacesOtherType {
@@ -356,45 +352,45 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 			m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: otherPath})
 		}
 	} else {
-		requireAbsentName(m, targetPath)
+		tree.RequireAbsentName(m, targetPath)
 	}
-	m.AddChange(history.Change{Kind: history.ChangeRename, Source: sourcePath, Path: targetPath + r.source.entry.suffix})
+	m.AddChange(history.Change{Kind: history.ChangeRename, Source: sourcePath, Path: targetPath + r.source.Entry.Suffix})
 	if inherited := r.findInheritedAttributes(); len(inherited) > 0 {
 		m.AddChange(inherited.makeChange(targetPath))
 	}
 }
 
 // findTargetBase needs the mutex.
-func (r *rename) findTargetBase(path string, stored *entry) stamp {
+func (r *rename) findTargetBase(path string, stored *tree.Entry) tree.Stamp {
 	bases := &r.source.volume.bases
-	if own := bases.findOwnerBase(path, r.source.savingOwner); own != (stamp{}) && own != stored.stamp {
+	if own := bases.findOwnerBase(path, r.source.savingOwner); own != (tree.Stamp{}) && own != stored.Stamp {
 		return own
 	}
 	return bases.findBase(path, r.sender, stored)
 }
 
 // getTargetEntry returns what the mount has last found under the new name. The caller holds the mutex.
-func (r *rename) getTargetEntry() *entry {
+func (r *rename) getTargetEntry() *tree.Entry {
 	switch {
 	case r.replaced != nil:
 		return r.replaced
 	case r.target != nil && !r.isTargetDeleted:
-		return &r.target.entry
+		return &r.target.Entry
 	default:
-		return new(entry)
+		return new(tree.Entry)
 	}
 }
 
 // findInheritedAttributes returns the S3 attributes of the target that the source lacks. A save by rename keeps them too.
 func (r *rename) findInheritedAttributes() attributeChanges {
-	if !r.source.fileType.IsRegular() {
+	if !r.source.FileType.IsRegular() {
 		return nil
 	}
 	var replaced map[string]string
-	if r.target != nil && r.target.fileType.IsRegular() {
-		replaced = engine.OmitContentAttributes(r.target.entry.attributes)
+	if r.target != nil && r.target.FileType.IsRegular() {
+		replaced = engine.OmitContentAttributes(r.target.Entry.Attributes)
 	}
-	inherited, own := attributeChanges{}, r.source.entry.attributes
+	inherited, own := attributeChanges{}, r.source.Entry.Attributes
 	for key, value := range (posixattr.Metadata{}).EncodeForNewContent(r.newName, replaced) {
 		// The source's content type is that of a temporary name.
 		isMissing := own[key] == "" || (key == posixattr.ContentTypeKey && replaced[key] != "" && own[key] != value)
@@ -409,28 +405,18 @@ func (r *rename) findInheritedAttributes() attributeChanges {
 }
 
 func (r *rename) applyFileRename(result *history.Result) {
-	source, sourcePath, replaced := r.source, r.source.getPath(), r.getTargetEntry().stamp
-	source.entry.attributes = r.findInheritedAttributes().applyTo(source.entry.attributes)
+	source, sourcePath, replaced := r.source, r.source.GetPath(), r.getTargetEntry().Stamp
+	source.Entry.Attributes = r.findInheritedAttributes().applyTo(source.Entry.Attributes)
 	if r.target != nil {
 		// Another user's writes to the replaced file become a conflict copy.
-		r.target.isUnlinked = !r.target.hasOtherWriter(r.sender.UserID)
+		r.target.IsUnlinked = !r.target.hasOtherWriter(r.sender.UserID)
 	}
-	r.moveSource(result)
-	source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(source.getPath()), nil)
-	if source.fileType.IsRegular() {
+	r.source.MoveTo(r.newParent.Node, r.newName, result)
+	source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(source.GetPath()), nil)
+	if source.FileType.IsRegular() {
 		source.recordRename()
-		source.volume.bases.recordRename(sourcePath, source.getPath(), r.sender, replaced, &source.entry)
+		source.volume.bases.recordRename(sourcePath, source.GetPath(), r.sender, replaced, &source.Entry)
 	}
-}
-
-func (r *rename) moveSource(result *history.Result) {
-	oldParent := r.source.parent
-	oldParent.removalVersion = max(oldParent.removalVersion, result.Version)
-	oldParent.recordNameChange()
-	r.newParent.recordNameChange()
-	delete(oldParent.children, r.source.name)
-	r.source.attachTo(r.newParent, r.newName)
-	r.source.entry.applyResult(result)
 }
 
 func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
@@ -439,11 +425,11 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 	}
 	var hasFile, isUnknownToKernel bool
 	f.runLocked(func() {
-		hasFile, isUnknownToKernel = r.target != nil && r.target.hasUnpublishedFile(), r.source.lookupCount == 1
+		hasFile, isUnknownToKernel = r.target != nil && r.target.HasUnpublishedFile(), r.source.LookupCount == 1
 	})
 	if isUnknownToKernel {
 		// The kernel would give the new name to the node of an earlier directory, which it has cached under the old one.
-		return errOutdatedNode
+		return tree.ErrOutdatedNode
 	}
 	if hasFile {
 		return syscall.ENOTEMPTY
@@ -452,39 +438,60 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 		return err
 	}
 	var sourcePath, targetPath string
-	var renamed directoryRename
+	var renamed tree.DirectoryRename
 	var hasUnknownVersions bool
-	err := f.commitRename(ctx, r, exclusiveWeight, func(m *engine.Mutation) {
-		sourcePath, targetPath = r.source.getPath(), r.newParent.getPath()+r.newName
-		if !r.source.needsMarker() {
+	err := f.commitRename(ctx, r, tree.ExclusiveWeight, func(m *engine.Mutation) {
+		sourcePath, targetPath = r.source.GetPath(), r.newParent.GetPath()+r.newName
+		if !r.source.NeedsMarker() {
 			m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: sourcePath})
 		}
 		if r.mayReplace {
-			requireNoOtherType(m, targetPath, "/")
+			tree.RequireNoOtherType(m, targetPath, "/")
 			m.AddCondition(history.Condition{Kind: history.ConditionDirectoryEmpty, Path: targetPath + "/"})
 		} else {
-			requireAbsentName(m, targetPath)
+			tree.RequireAbsentName(m, targetPath)
 		}
 		m.AddChange(history.Change{Kind: history.ChangeRenamePrefix, Source: sourcePath, Path: targetPath + "/"})
 	}, func(result *history.Result) {
-		r.moveSource(result)
-		renamed = directoryRename{sourcePath, targetPath + "/", result.Version}
-		hasUnknownVersions = r.source.volume.bases.renamePrefix(renamed.source, renamed.target, r.sender)
-		r.source.volume.recordDirectoryRename(renamed)
+		r.source.MoveTo(r.newParent.Node, r.newName, result)
+		renamed = tree.DirectoryRename{Source: sourcePath, Target: targetPath + "/", Version: result.Version}
+		hasUnknownVersions = r.source.volume.bases.renamePrefix(renamed.Source, renamed.Target, r.sender)
+		r.source.volume.RecordDirectoryRename(renamed)
 	})
 	if hasUnknownVersions {
 		f.readMovedVersions(ctx, r.source.volume, renamed, r.sender.UserID)
 	}
 	switch {
 	case errors.Is(err, engine.ErrPathAbsent):
-		return errOutdatedNode
-	case isNameTaken(err) && r.mayReplace:
+		return tree.ErrOutdatedNode
+	case tree.IsNameTaken(err) && r.mayReplace:
 		return syscall.ENOTDIR
-	case isNameTaken(err):
+	case tree.IsNameTaken(err):
 		return syscall.EEXIST
 	case errors.Is(err, engine.ErrConditionFailed):
 		return syscall.ENOTEMPTY
 	default:
 		return err
+	}
+}
+
+// readMovedVersions follows baseTable.renamePrefix, which cannot know whether a base was current. After a failure, none counts as such.
+func (f *fileSystem) readMovedVersions(ctx context.Context, v *volume, renamed tree.DirectoryRename, userID uint32) {
+	query := history.Query{Kind: history.QueryList, Path: renamed.Target, WithoutAttributes: true}
+	for isTruncated := true; isTruncated; {
+		result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
+		if err != nil {
+			return
+		}
+		f.runLocked(func() {
+			for i := range result.Answer.Entries {
+				moved := &result.Answer.Entries[i]
+				if sourcePath := renamed.Source + moved.Path[len(renamed.Target):]; len(v.bases.getBases(sourcePath)) > 0 {
+					v.bases.recordMovedVersion(sourcePath, userID, tree.Stamp{FileID: moved.File.ID, ContentVersion: moved.File.ContentVersion})
+				}
+				query.StartAfter = moved.Path
+			}
+		})
+		isTruncated = result.Answer.Truncated
 	}
 }

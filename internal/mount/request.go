@@ -25,11 +25,9 @@ const (
 	readOpcode, writeOpcode = 15, 16
 	// These are FUSE_UNLINK, FUSE_RENAME and FUSE_RENAME2.
 	unlinkOpcode, renameOpcode, flaggedRenameOpcode = 10, 12, 45
-	// errOutdatedNode makes the kernel look up the paths of a system call again, and repeat it once.
-	errOutdatedNode = syscall.ESTALE
 )
 
-// errConflict means that a call would have replaced an unseen version. Unlike errOutdatedNode, it must reach the program.
+// errConflict means that a call would have replaced an unseen version. Unlike ErrOutdatedNode, it must reach the program.
 var errConflict = errors.New("the file has changed since this program read it")
 
 // errorNumbers has the error number of each cause. The first match counts, and the default is EIO.
@@ -142,5 +140,5 @@ func (f *fileSystem) describeNode(n *node) string {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return n.volume.Handle.GetName() + "/" + n.getPath()
+	return n.volume.Handle.GetName() + "/" + n.GetPath()
 }

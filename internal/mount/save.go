@@ -85,7 +85,7 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 		err := f.saveEdit(n)
 		// The kernel releases the handle only after the close has returned. No open may find the refused content until then.
 		if err != nil && writer != nil {
-			f.runLocked(n.detachFromParent)
+			f.runLocked(n.DetachFromParent)
 		}
 		return err
 	})
@@ -117,7 +117,7 @@ func (f *fileSystem) dropEdit(n *node) {
 	f.runLocked(func() {
 		n.edit, n.hasOutdatedPages = nil, true
 		// The next open gets another node, because the kernel's pages of this one have the dropped content.
-		n.detachFromParent()
+		n.DetachFromParent()
 	})
 	go f.invalidatePages(n)
 }
@@ -125,7 +125,7 @@ func (f *fileSystem) dropEdit(n *node) {
 // saveEdit commits the edit of n. After a failure it leaves the content in the cache directory. The caller holds the lock of n.
 func (f *fileSystem) saveEdit(n *node) (err error) {
 	var isUnlinked, isFenced bool
-	if f.runLocked(func() { isUnlinked, isFenced = n.isUnlinked, n.edit.isFenced }); isUnlinked {
+	if f.runLocked(func() { isUnlinked, isFenced = n.IsUnlinked, n.edit.isFenced }); isUnlinked {
 		return nil
 	}
 	defer recordDuration(&f.metrics.saveLatency, time.Now())
@@ -159,7 +159,7 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 	}
 	f.runLocked(func() {
 		e.hasFailed = true
-		n.volume.bases.recordFailure(n.getPath(), e.saver, n.entry.stamp, findErrorNumber(err))
+		n.volume.bases.recordFailure(n.GetPath(), e.saver, n.Entry.Stamp, findErrorNumber(err))
 	})
 	f.keepUnsavedContent(n, err)
 	f.dropUncertainAppends(n, err)

@@ -13,15 +13,14 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // snapshotDirectoryName is the unlisted directory in a volume's root that has one further volume for each snapshot.
 const snapshotDirectoryName = ".snapshots"
 
-func (v *volume) isSnapshot() bool { return v.Handle.GetPinnedVersion() != nil }
-
 func (v *volume) makeSnapshotInodeMask(snapshot *client.Snapshot) uint64 {
-	return makeInodeMask(fmt.Sprint(v.Handle.GetName(), "/", snapshot.Name, "/", snapshot.Version))
+	return tree.MakeInodeMask(fmt.Sprint(v.Handle.GetName(), "/", snapshot.Name, "/", snapshot.Version))
 }
 
 // openSnapshot returns the volume that shows the files of current in the snapshot with name.
@@ -43,14 +42,14 @@ func (f *fileSystem) lookUpSnapshotDirectory(parent *node, name string, out *fus
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	v := parent.volume
-	if name != snapshotDirectoryName || !parent.isVolumeRoot() || v.isSnapshot() {
+	if name != snapshotDirectoryName || !parent.IsVolumeRoot() || v.IsSnapshot() {
 		return syscall.ENOENT
 	}
-	if v.snapshotDirectory == nil || v.snapshotDirectory.lookupCount == 0 {
-		v.snapshotDirectory = f.addNode(nil, nil, name, f.makeImplicitDirectory(v.prefix+name+"/"))
-		v.snapshotDirectory.parent, v.snapshotDirectory.name = parent, name
+	if v.snapshotDirectory == nil || v.snapshotDirectory.LookupCount == 0 {
+		v.snapshotDirectory = f.addNode(nil, nil, name, f.tree.MakeImplicitDirectory(v.Prefix+name+"/"))
+		v.snapshotDirectory.Parent, v.snapshotDirectory.Name = parent.Node, name
 	}
-	v.snapshotDirectory.entry.readAt = time.Now()
+	v.snapshotDirectory.Entry.ReadAt = time.Now()
 	f.fillEntry(v.snapshotDirectory, out, true)
 	return nil
 }
@@ -58,7 +57,7 @@ func (f *fileSystem) lookUpSnapshotDirectory(parent *node, name string, out *fus
 // lookUpSnapshot is Lookup in the directory of snapshots. The kernel does not cache the name, because no later request could
 // tell that another snapshot has it.
 func (f *fileSystem) lookUpSnapshot(ctx context.Context, directory *node, name string, out *fuse.EntryOut) error {
-	v, err := f.openSnapshot(ctx, directory.parent.volume, name)
+	v, err := f.openSnapshot(ctx, directory.getParent().volume, name)
 	if errors.Is(err, engine.ErrNotFound) || errors.Is(err, engine.ErrInvalid) {
 		return syscall.ENOENT
 	}
@@ -75,25 +74,11 @@ func (f *fileSystem) listSnapshots(ctx context.Context, current *volume) (names 
 		snapshots, err = (*client.Allocation)(current.Handle).ListSnapshots(ctx)
 		return err
 	})
-	root := f.makeImplicitDirectory(current.prefix)
+	root := f.tree.MakeImplicitDirectory(current.Prefix)
 	for _, snapshot := range snapshots {
-		names = append(names, listedName{name: snapshot.Name, inode: root.fileID ^ current.makeSnapshotInodeMask(&snapshot), entry: root})
+		names = append(names, listedName{name: snapshot.Name, inode: root.FileID ^ current.makeSnapshotInodeMask(&snapshot), entry: root})
 	}
 	return names, err
-}
-
-// findUnchangingEntry returns what an earlier read has found under a name in a snapshot.
-func (f *fileSystem) findUnchangingEntry(parent *node, name string) (found entry, isKnown bool) {
-	if !parent.volume.isSnapshot() {
-		return entry{}, false
-	}
-	f.runLocked(func() {
-		if child := parent.children[name]; child != nil {
-			found, isKnown = child.entry, child.fileType.IsDir() || child.entry.content != nil
-		}
-	})
-	found.readAt = time.Now()
-	return found, isKnown
 }
 
 // checkSnapshotLock grants each shared lock, because no exclusive one exists. A stored lock would also block the current file.

@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -22,30 +23,30 @@ const maxUncertainSaves, maxUncertainAttempts = 10_000, 64
 // uncertainSave is the attempts of one process to replace one version. fileSystem.mutex guards it.
 type uncertainSave struct {
 	saver    procfs.Process
-	replaced stamp
+	replaced tree.Stamp
 	attempts []saveAttempt
 	// applied is zero until an attempt is found to be stored.
-	applied stamp
+	applied tree.Stamp
 }
 
 // saveAttempt describes the file that an attempt would leave. A rename knows its stamp. A write knows only its ID, and modTime,
 // which the mount has chosen to the nanosecond.
 type saveAttempt struct {
-	stamp   stamp
+	stamp   tree.Stamp
 	modTime string
 	// digest is set only if the program has chosen modTime, which another's save may then have too.
 	digest history.ContentDigest
 }
 
-func (a saveAttempt) matchesWrite(found *entry) bool {
-	return a.stamp == stamp{fileID: found.fileID} && a.modTime == found.attributes[posixattr.ModTimeKey] &&
-		(!a.digest.IsSet() || a.digest == found.digest)
+func (a saveAttempt) matchesWrite(found *tree.Entry) bool {
+	return a.stamp == tree.Stamp{FileID: found.FileID} && a.modTime == found.Attributes[posixattr.ModTimeKey] &&
+		(!a.digest.IsSet() || a.digest == found.Digest)
 }
 
 // addSaveAttempt needs the mutex.
-func (v *volume) addSaveAttempt(path string, saver procfs.Process, replaced stamp, attempt saveAttempt) *uncertainSave {
+func (v *volume) addSaveAttempt(path string, saver procfs.Process, replaced tree.Stamp, attempt saveAttempt) *uncertainSave {
 	save := v.uncertainSaves[path]
-	if save == nil || save.saver != saver || save.replaced.contentVersion != replaced.contentVersion {
+	if save == nil || save.saver != saver || save.replaced.ContentVersion != replaced.ContentVersion {
 		if len(v.uncertainSaves) >= maxUncertainSaves {
 			clear(v.uncertainSaves)
 		}
@@ -61,7 +62,7 @@ func (v *volume) addSaveAttempt(path string, saver procfs.Process, replaced stam
 // recordUncertainSave follows a commit of the edit of n with an unknown outcome. The caller holds both locks.
 func (n *node) recordUncertainSave(prepared *content.Prepared) {
 	e := n.edit
-	attempt := saveAttempt{stamp: stamp{fileID: n.entry.fileID}, modTime: posixattr.FormatTime(e.modTime)}
+	attempt := saveAttempt{stamp: tree.Stamp{FileID: n.Entry.FileID}, modTime: posixattr.FormatTime(e.modTime)}
 	if e.attributes[posixattr.ModTimeKey] != nil {
 		// With Pieces, the digest is only that of the changed ranges.
 		if attempt.digest = prepared.Body.Content.Digest; prepared.Pieces != nil || !attempt.digest.IsSet() {
@@ -69,29 +70,29 @@ func (n *node) recordUncertainSave(prepared *content.Prepared) {
 		}
 	}
 	if !e.isAppend && !e.isOutdated && !e.isPartial {
-		e.uncertainSave = n.volume.addSaveAttempt(n.getPath(), e.saver, n.entry.stamp, attempt)
+		e.uncertainSave = n.volume.addSaveAttempt(n.GetPath(), e.saver, n.Entry.Stamp, attempt)
 	}
 }
 
 // recordUncertainRename needs the mutex.
 func (r *rename) recordUncertainRename() {
-	path := r.newParent.getPath() + r.newName
-	r.source.volume.addSaveAttempt(path, r.sender, r.getTargetEntry().stamp, saveAttempt{stamp: r.source.entry.stamp})
+	path := r.newParent.GetPath() + r.newName
+	r.source.volume.addSaveAttempt(path, r.sender, r.getTargetEntry().Stamp, saveAttempt{stamp: r.source.Entry.Stamp})
 }
 
 // settleUncertainSave records the save of found, which was read at name in parent, if that is an attempt with an unknown outcome.
-func (f *fileSystem) settleUncertainSave(ctx context.Context, parent *node, name string, found *entry) error {
+func (f *fileSystem) settleUncertainSave(ctx context.Context, parent *node, name string, found *tree.Entry) error {
 	v := parent.volume
 	var path string
 	var save *uncertainSave
 	var isRenamed, isWritten bool
 	f.runLocked(func() {
-		if len(v.uncertainSaves) == 0 || !found.isStored() {
+		if len(v.uncertainSaves) == 0 || !found.IsStored() {
 			return
 		}
-		path = parent.getPath() + name
-		if save = v.uncertainSaves[path]; save != nil && found.stamp != save.replaced {
-			isRenamed = slices.Contains(save.attempts, saveAttempt{stamp: found.stamp})
+		path = parent.GetPath() + name
+		if save = v.uncertainSaves[path]; save != nil && found.Stamp != save.replaced {
+			isRenamed = slices.Contains(save.attempts, saveAttempt{stamp: found.Stamp})
 			isWritten = slices.ContainsFunc(save.attempts, func(attempt saveAttempt) bool { return attempt.matchesWrite(found) })
 		}
 	})
@@ -100,17 +101,17 @@ func (f *fileSystem) settleUncertainSave(ctx context.Context, parent *node, name
 	}
 	// Another program may have changed the applied save, and kept its time. Only the direct successor of the base is certain.
 	if isWritten {
-		earlier, err := f.readPathAt(ctx, v, path, found.fileVersion-1)
+		earlier, err := v.ReadPathAt(ctx, path, found.FileVersion-1)
 		if err != nil && !errors.Is(err, engine.ErrVersionPruned) && !errors.Is(err, engine.ErrPermission) {
 			return err
 		}
-		isWritten = err == nil && earlier.contentVersion == save.replaced.contentVersion
+		isWritten = err == nil && earlier.ContentVersion == save.replaced.ContentVersion
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if v.uncertainSaves[path] == save {
 		if delete(v.uncertainSaves, path); isRenamed || isWritten {
-			save.applied = found.stamp
+			save.applied = found.Stamp
 			v.bases.recordSave(path, save.saver, save.replaced, found)
 		}
 	}
@@ -123,22 +124,22 @@ func (f *fileSystem) adoptUncertainSave(ctx context.Context, n *node) error {
 	var save *uncertainSave
 	var parent *node
 	var name string
-	if f.runLocked(func() { save, parent, name = n.edit.uncertainSave, n.parent, n.name }); save == nil {
+	if f.runLocked(func() { save, parent, name = n.edit.uncertainSave, n.getParent(), n.Name }); save == nil {
 		return nil
 	}
-	found, err := f.readName(ctx, parent, name, false)
+	found, err := parent.ReadName(ctx, name, false)
 	if err == nil {
 		err = f.settleUncertainSave(ctx, parent, name, &found)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if e := n.edit; err == nil && found.isStored() && found.stamp == save.applied {
+	if e := n.edit; err == nil && found.IsStored() && found.Stamp == save.applied {
 		for _, h := range n.handles {
-			if h.base == n.entry.stamp && h.opener.UserID == e.saver.UserID {
-				h.base = found.stamp
+			if h.base == n.Entry.Stamp && h.opener.UserID == e.saver.UserID {
+				h.base = found.Stamp
 			}
 		}
-		n.entry, e.shared, e.uncertainSave = found, sharedContent{}, nil
+		n.Entry, e.shared, e.uncertainSave = found, sharedContent{}, nil
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -19,7 +20,7 @@ func TestUncertainSaveWithASetTimeMatchesOnlyItsContent(t *testing.T) {
 	changes := attributeChanges{posixattr.ModTimeKey: new(posixattr.FormatTime(modTime))}
 	recordSave := func(prepared *content.Prepared) *uncertainSave {
 		n := &node{
-			volume: &volume{uncertainSaves: map[string]*uncertainSave{}}, entry: *makeStoredEntry(1),
+			volume: &volume{uncertainSaves: map[string]*uncertainSave{}}, Node: tree.New(nil).AddNode(new(tree.Volume), *makeStoredEntry(1), nil),
 			edit: &edit{modTime: modTime, attributes: changes},
 		}
 		n.recordUncertainSave(prepared)
@@ -30,7 +31,7 @@ func TestUncertainSaveWithASetTimeMatchesOnlyItsContent(t *testing.T) {
 	require.NotNil(t, save)
 	isMatch := func(fileID uint64, digest history.ContentDigest, attributes map[string]string) bool {
 		file := history.File{ID: fileID, ContentVersion: 2, Digest: digest, Attributes: engine.EncodeAttributes(attributes)}
-		return save.attempts[0].matchesWrite(new(makeEntry("file", &file)))
+		return save.attempts[0].matchesWrite(new(tree.MakeEntry("file", &file)))
 	}
 	attributes := changes.applyTo(nil)
 	require.True(t, isMatch(1, own.Content.Digest, attributes))

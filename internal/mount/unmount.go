@@ -51,8 +51,8 @@ func (f *fileSystem) forgetHandles(watch unmountWatch) (areFilesClosed bool) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, n := range f.nodes {
-		if n.edit != nil {
+	for listed := range f.tree.ListNodes() {
+		if n := asNode(listed); n.edit != nil {
 			n.handles = nil
 		}
 	}

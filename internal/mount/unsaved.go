@@ -69,8 +69,8 @@ func (f *fileSystem) removeUnsavedContent(e *edit) {
 func (f *fileSystem) listEditedNodes() (edited []*node) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, n := range f.nodes {
-		if n.edit != nil && !n.isUnlinked {
+	for listed := range f.tree.ListNodes() {
+		if n := asNode(listed); n.edit != nil && !n.IsUnlinked {
 			edited = append(edited, n)
 		}
 	}

@@ -98,7 +98,7 @@ func (f *fileSystem) finishDirectWrite(ctx context.Context, h *fileHandle, in *f
 	if f.runLocked(func() {
 		hasReader = h.node.trunk == nil && slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.isReadable })
 	}); hasReader {
-		f.server.InodeNotify(h.kernelNode.id, int64(in.Offset), int64(in.Size))
+		f.server.InodeNotify(h.kernelNode.ID, int64(in.Offset), int64(in.Size))
 	}
 	// RWF_DSYNC and RWF_SYNC set this flag for one write.
 	if in.Flags&syscall.O_DSYNC != 0 && !hasRemainder {
@@ -165,10 +165,10 @@ func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFil
 		var canShare bool
 		f.runLocked(func() {
 			source, target := f.fileHandles[in.FhIn].node, f.fileHandles[in.FhOut].node
-			shared = sharedContent{version: source.entry.content, source: source, sourceStamp: source.entry.stamp}
+			shared = sharedContent{version: source.Entry.Content, source: source, sourceStamp: source.Entry.Stamp}
 			source.recordPageRead(f.fileHandles[in.FhIn])
 			isEmpty := target.getSize() == 0 || (target.edit != nil && target.edit.shared.sourceStamp == shared.sourceStamp)
-			canShare = isEmpty && source.volume == target.volume && source.edit == nil && source.entry.size > erasure.InlineLimit
+			canShare = isEmpty && source.volume == target.volume && source.edit == nil && source.Entry.Size > erasure.InlineLimit
 			// The kernel's own copy then gets the error of a read.
 			if reader := f.fileHandles[in.FhIn]; reader.isUnrefreshed || reader.isFenced {
 				canShare = false

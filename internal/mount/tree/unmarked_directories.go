@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package tree
 
 import (
 	"context"
@@ -27,44 +27,44 @@ const (
 
 var errLongHistory = errors.New("the history is too long to search")
 
-// confirmUnmarkedDirectories is confirmDirectory for those directories that identify directory, and were found without a marker.
-// It precedes each use of a stored name in directory.
-func (f *fileSystem) confirmUnmarkedDirectories(ctx context.Context, directory *node, minVersion uint64) error {
-	return f.checkUnmarkedDirectories(ctx, directory, minVersion, false)
+// ConfirmUnmarkedDirectories is ConfirmDirectory for those directories that identify directory, and were found without a marker.
+// It precedes each use of a stored name in n.
+func (n *Node) ConfirmUnmarkedDirectories(ctx context.Context, minVersion uint64) error {
+	return n.CheckUnmarkedDirectories(ctx, minVersion, false)
 }
 
-// checkUnmarkedDirectories with isCreation accepts a directory in which this mount knows a file. A save that was open during
+// CheckUnmarkedDirectories with isCreation accepts a directory in which this mount knows a file. A save that was open during
 // the rename restores the directory, and the later creations of its program must continue there.
-func (f *fileSystem) checkUnmarkedDirectories(ctx context.Context, directory *node, minVersion uint64, isCreation bool) error {
+func (n *Node) CheckUnmarkedDirectories(ctx context.Context, minVersion uint64, isCreation bool) error {
 	var checks errgroup.Group
-	f.runLocked(func() {
-		for _, n := range directory.listIdentifyingDirectories() {
-			if n.isRenamedAway {
-				checks.Go(func() error { return errOutdatedNode })
-			} else if n.unmarkedVersion != 0 && n.unmarkedVersion < minVersion && !n.volume.isSnapshot() {
-				checks.Go(func() error { return f.confirmUnmarkedDirectory(ctx, n, isCreation) })
+	n.tree.runLocked(func() {
+		for _, ancestor := range n.ListIdentifyingDirectories() {
+			if ancestor.identity == identityLost {
+				checks.Go(func() error { return ErrOutdatedNode })
+			} else if ancestor.unmarkedVersion != 0 && ancestor.unmarkedVersion < minVersion && !ancestor.volume.IsSnapshot() {
+				checks.Go(func() error { return ancestor.confirmUnmarkedDirectory(ctx, isCreation) })
 			}
 		}
 	})
 	return checks.Wait()
 }
 
-func (f *fileSystem) confirmUnmarkedDirectory(ctx context.Context, n *node, isCreation bool) error {
+func (n *Node) confirmUnmarkedDirectory(ctx context.Context, isCreation bool) error {
 	search := renameSearch{volume: n.volume}
-	if err := n.volume.pathLock.Acquire(ctx, sharedWeight); err != nil {
+	if err := n.volume.PathLock.Acquire(ctx, SharedWeight); err != nil {
 		return err
 	}
-	defer n.volume.pathLock.Release(sharedWeight)
-	f.runLocked(func() {
-		search.path, search.knownVersion = n.getPath(), n.unmarkedVersion
+	defer n.volume.PathLock.Release(SharedWeight)
+	n.tree.runLocked(func() {
+		search.path, search.knownVersion = n.GetPath(), n.unmarkedVersion
 		// This mount's own rename of an ancestor has rewritten all files.
 		for _, renamed := range n.volume.directoryRenames {
-			if strings.HasPrefix(search.path, renamed.target) {
-				search.knownVersion = max(search.knownVersion, renamed.version)
+			if strings.HasPrefix(search.path, renamed.Target) {
+				search.knownVersion = max(search.knownVersion, renamed.Version)
 			}
 		}
 	})
-	current, err := search.listFiles(ctx, currentVersion)
+	current, err := search.listFiles(ctx, CurrentVersion)
 	// An absent directory is no error, and a later file needs the search from the same version.
 	if err != nil || len(current.Entries) == 0 {
 		return err
@@ -73,22 +73,24 @@ func (f *fileSystem) confirmUnmarkedDirectory(ctx context.Context, n *node, isCr
 		return n.hasDescendant(listed.Path[len(search.path):], listed.File.ID)
 	}
 	var isAccepted bool
-	if f.runLocked(func() { isAccepted = isCreation && slices.ContainsFunc(current.Entries, isKnown) }); isAccepted {
+	if n.tree.runLocked(func() { isAccepted = isCreation && slices.ContainsFunc(current.Entries, isKnown) }); isAccepted {
 		return nil
 	}
 	isRenamed, err := search.findRename(ctx, current)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	n.tree.mutex.Lock()
+	defer n.tree.mutex.Unlock()
 	// Without the history, only a file that this mount knows can show that the directory has stayed.
 	if errors.Is(err, engine.ErrVersionPruned) || errors.Is(err, engine.ErrPermission) || errors.Is(err, errLongHistory) {
-		n.mayBeRenamedAway, err = n.mayBeRenamedAway || !slices.ContainsFunc(current.Entries, isKnown), nil
+		if err = nil; !slices.ContainsFunc(current.Entries, isKnown) {
+			n.identity = max(n.identity, identityUncertain)
+		}
 	}
 	switch {
 	case err != nil || n.unmarkedVersion == 0:
 		return err
 	case isRenamed:
 		return n.markRenamedAway()
-	case n.entry.isStored() && n.entry.fileVersion <= current.Version:
+	case n.Entry.IsStored() && n.Entry.FileVersion <= current.Version:
 		n.unmarkedVersion = 0
 	default:
 		n.unmarkedVersion = max(n.unmarkedVersion, current.Version)
@@ -96,37 +98,37 @@ func (f *fileSystem) confirmUnmarkedDirectory(ctx context.Context, n *node, isCr
 	return nil
 }
 
-// markRenamedAway returns errOutdatedNode, after which a call by path gets another node. The caller holds the mutex.
-func (n *node) markRenamedAway() error {
-	n.isRenamedAway, n.entry.hasSuccessor = true, true
-	n.detachFromParent()
-	return errOutdatedNode
+// markRenamedAway returns ErrOutdatedNode, after which a call by path gets another node. The caller holds the mutex.
+func (n *Node) markRenamedAway() error {
+	n.identity, n.Entry.hasSuccessor = identityLost, true
+	n.DetachFromParent()
+	return ErrOutdatedNode
 }
 
-// refuseUncertainRemoval precedes the removal of child. A directory that may be another one serves only the other calls.
-func (f *fileSystem) refuseUncertainRemoval(directory, child *node) (err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, n := range directory.listIdentifyingDirectories() {
-		if n.mayBeRenamedAway && child.creation == nil {
-			err = n.markRenamedAway()
+// RefuseUncertainRemoval precedes the removal of a name that this mount has not created. A directory that may be another one serves only the other calls.
+func (n *Node) RefuseUncertainRemoval() (err error) {
+	n.tree.mutex.Lock()
+	defer n.tree.mutex.Unlock()
+	for _, ancestor := range n.ListIdentifyingDirectories() {
+		if ancestor.identity != identityConfirmed {
+			err = ancestor.markRenamedAway()
 		}
 	}
 	return err
 }
 
 // hasDescendant reports whether the node at path below n has fileID. The caller holds the mutex.
-func (n *node) hasDescendant(path string, fileID uint64) bool {
+func (n *Node) hasDescendant(path string, fileID uint64) bool {
 	for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
-		if n = n.children[name]; n == nil {
+		if n = n.Children[name]; n == nil {
 			return false
 		}
 	}
-	return n.entry.fileID == fileID
+	return n.Entry.FileID == fileID
 }
 
-// findLastFileVersion returns a version from which on a listing has had the same entries. A prefix has none of its own.
-func findLastFileVersion(answer *history.Answer) (version uint64) {
+// FindLastFileVersion returns a version from which on a listing has had the same entries. A prefix has none of its own.
+func FindLastFileVersion(answer *history.Answer) (version uint64) {
 	for i := range answer.Entries {
 		if answer.Entries[i].IsPrefix {
 			return answer.Version
@@ -138,14 +140,14 @@ func findLastFileVersion(answer *history.Answer) (version uint64) {
 
 // renameSearch looks for a rename, above knownVersion, of the directory that then had path.
 type renameSearch struct {
-	volume       *volume
+	volume       *Volume
 	path         string
 	knownVersion uint64
 }
 
-// readAt takes currentVersion or a number.
+// readAt takes CurrentVersion or a number.
 func (s *renameSearch) readAt(ctx context.Context, query history.Query, version uint64) (*history.Answer, error) {
-	if version != currentVersion {
+	if version != CurrentVersion {
 		query.AtVersion, query.Version = true, version
 	}
 	result, err := s.volume.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
