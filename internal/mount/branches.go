@@ -110,7 +110,7 @@ func (h *fileHandle) wouldDivertAppends() bool {
 	n := h.node
 	hasOnlyOthersAppends := n.edit == nil || n.edit.isAppend && h.changedEdit != n.edit
 	return n.canBranch() && h.hasDirectWrites && n.hasOtherAppender(h.opener) && hasOnlyOthersAppends &&
-		h.base != n.Entry.Stamp && n.volume.bases.findOwnBase(n.GetPath(), h.opener) != n.Entry.Stamp
+		h.base != n.Entry.Stamp && n.volume.bases.FindOwnBase(n.GetPath(), h.opener) != n.Entry.Stamp
 }
 
 // addBranch moves handles from trunk to a new node with the same stored version. The caller holds both locks of trunk.

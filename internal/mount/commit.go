@@ -223,14 +223,14 @@ func (f *fileSystem) endSavedEdit(n *node, previous *tree.Entry) {
 	e := n.edit
 	if n.edit = nil; e.isAppend {
 		n.Entry.AppendBase = previous.AppendBase
-		n.volume.bases.recordAppend(n.GetPath(), e.saver, previous, &n.Entry)
+		n.volume.bases.RecordAppend(n.GetPath(), e.saver, previous, &n.Entry)
 	} else {
-		n.volume.bases.recordSave(n.GetPath(), e.saver, previous.Stamp, &n.Entry)
+		n.volume.bases.RecordSave(n.GetPath(), e.saver, previous.Stamp, &n.Entry)
 		if e.isRedirected {
-			n.volume.bases.recordRedirection(n.GetPath(), e.saver)
+			n.volume.bases.RecordRedirection(n.GetPath(), e.saver)
 		}
 	}
-	n.volume.bases.recordInheritedFailure(n.GetPath(), e.saver, e.inheritedFailure)
+	n.volume.bases.RecordInheritedFailure(n.GetPath(), e.saver, e.inheritedFailure)
 	n.savingOwner = e.lockOwner
 	f.advanceHandles(n, e, previous.Stamp)
 	if e.appendTimer != nil {

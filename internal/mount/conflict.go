@@ -95,9 +95,9 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 	}
 	f.runLocked(func() {
 		n.failure = errConflict
-		n.volume.bases.recordConflict(conflictPath, getSender(ctx))
-		n.volume.bases.recordHiddenConflict(conflictPath, getSender(ctx), n.savingOwner)
-		n.volume.bases.recordFailure(conflictPath, getSender(ctx), stored, syscall.ESTALE)
+		n.volume.bases.RecordConflict(conflictPath, getSender(ctx))
+		n.volume.bases.RecordHiddenConflict(conflictPath, getSender(ctx), n.savingOwner)
+		n.volume.bases.RecordFailure(conflictPath, getSender(ctx), stored, syscall.ESTALE)
 	})
 	f.reportConflict(n.volume, conflictPath, copyName)
 	return nil
@@ -131,8 +131,8 @@ func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, 
 // refuseNameChange ends a rename or an unlink that would discard an unseen version of conflictPath.
 func (f *fileSystem) refuseNameChange(v *volume, sender procfs.Process, conflictPath, copyName string) error {
 	f.runLocked(func() {
-		v.bases.recordConflict(conflictPath, sender)
-		v.bases.recordHiddenConflict(conflictPath, sender, procfs.Process{})
+		v.bases.RecordConflict(conflictPath, sender)
+		v.bases.RecordHiddenConflict(conflictPath, sender, procfs.Process{})
 	})
 	f.reportConflict(v, conflictPath, copyName)
 	return errConflict

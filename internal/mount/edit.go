@@ -122,7 +122,7 @@ func (f *fileSystem) beginEdit(n *node, saver procfs.Process) {
 		draft: content.NewDraft(n.Entry.Content, n.volume, &f.spool), shared: sharedContent{version: n.Entry.Content},
 		size: n.Entry.Size, modTime: time.Now(), attributes: attributeChanges{},
 		saver: saver, writers: map[int]bool{}, appendState: appendState{isAppend: n.Entry.IsStored()},
-		inheritedFailure: n.volume.bases.findLostChange(n.GetPath(), saver.UserID, n.Entry.Stamp),
+		inheritedFailure: n.volume.bases.FindLostChange(n.GetPath(), saver.UserID, n.Entry.Stamp),
 	}
 }
 
@@ -216,7 +216,7 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 		n.volume.lateSaves[h] = e.modTime.Add(mappingReleaseTimeout)
 	}
 	if h.changedEdit != e && !n.IsUnlinked {
-		n.volume.bases.recordChange(n.GetPath(), h.opener, n.Entry.Stamp, h.opened, !change.isAppend)
+		n.volume.bases.RecordChange(n.GetPath(), h.opener, n.Entry.Stamp, h.opened, !change.isAppend)
 	}
 	n.recordPageUse(h, h.hasDirectWrites)
 	e.lockOwner = cmp.Or(h.opener.WithLockOwner(change.lockOwner), e.lockOwner)

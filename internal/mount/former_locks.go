@@ -137,7 +137,9 @@ func (f *fileSystem) recordLock(v *volume, l *ownedLock) error {
 	path := filepath.Join(f.lockRecords.directory, fmt.Sprintf("%016x", condition.Lease))
 	f.runLocked(func() {
 		v.grantCount++
-		v.bases.recordHiddenLock(l)
+		if l.wasExclusive {
+			v.bases.RecordExclusiveLock(l, l.holder.locker)
+		}
 		holder, isRecorded, path = l.holder, l.recordedSequence == condition.Version, cmp.Or(l.recordPath, path)
 	})
 	if isRecorded {

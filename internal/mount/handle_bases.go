@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/mount/bases"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
@@ -20,7 +21,7 @@ type handleBase struct {
 	// base is the version that a write through the handle may replace.
 	base tree.Stamp
 	// opened is when the handle was opened.
-	opened *creation
+	opened *bases.Origin
 	// isUnread means that the opener has an earlier base than that of the handle, and has read nothing since the open or the last lock.
 	// The kernel then has no pages of the file, so the first read reaches the mount.
 	isUnread bool
@@ -43,10 +44,10 @@ type handleBase struct {
 }
 
 // makeHandleBase needs the mutex.
-func makeHandleBase(n *node, opener procfs.Process, opened *creation) handleBase {
+func makeHandleBase(n *node, opener procfs.Process, opened *bases.Origin) handleBase {
 	found := handleBase{base: n.Entry.Stamp, opened: opened}
 	if n.Entry.IsStored() {
-		found.base = cmp.Or(n.volume.bases.findBase(n.GetPath(), opener, &n.Entry), found.base)
+		found.base = cmp.Or(n.volume.bases.FindBase(n.GetPath(), opener, &n.Entry), found.base)
 	}
 	return found
 }
@@ -59,12 +60,12 @@ func (h *fileHandle) recordReadAccess() {
 	if !n.Entry.IsStored() || n.edit != nil && n.edit.isOutdated {
 		return
 	}
-	earlier := n.volume.bases.findOwnBase(n.GetPath(), h.opener)
+	earlier := n.volume.bases.FindOwnBase(n.GetPath(), h.opener)
 	if h.isWritable {
-		earlier = n.volume.bases.findBase(n.GetPath(), h.opener, &n.Entry)
+		earlier = n.volume.bases.FindBase(n.GetPath(), h.opener, &n.Entry)
 	}
 	if h.opener.IsHidden() {
-		earlier = cmp.Or(n.volume.bases.findOtherHiddenBase(n.GetPath(), h.opener.UserID, n.Entry.Stamp), earlier)
+		earlier = cmp.Or(n.volume.bases.FindOtherHiddenBase(n.GetPath(), h.opener.UserID, n.Entry.Stamp), earlier)
 	}
 	// No read of an empty file reaches the mount.
 	if h.base, h.isUnread, h.isSuperseded = n.Entry.Stamp, true, false; earlier == (tree.Stamp{}) || earlier == h.base || n.Entry.Size == 0 {
@@ -76,9 +77,9 @@ func (h *fileHandle) recordRead() {
 	n := h.node
 	h.base, h.isUnread, h.isSuperseded, h.hasPendingTruncation = n.Entry.Stamp, false, false, false
 	if h.hasRead = true; h.hasEarlierName {
-		n.volume.bases.recordIndirectRead(n.GetPath(), h.opener, &n.Entry)
+		n.volume.bases.RecordIndirectRead(n.GetPath(), h.opener, &n.Entry)
 	} else {
-		n.volume.bases.recordRead(n.GetPath(), h.opener, &n.Entry)
+		n.volume.bases.RecordRead(n.GetPath(), h.opener, &n.Entry)
 	}
 }
 
@@ -149,7 +150,7 @@ func (h *fileHandle) withdrawUnusedBase(isFlock bool) bool {
 	if mayHaveRead || h.isUnread || h.opener.IsHidden() || !n.Entry.IsStored() {
 		return false
 	}
-	n.volume.bases.forgetRead(n.GetPath(), h.opener, h.base)
+	n.volume.bases.ForgetRead(n.GetPath(), h.opener, h.base)
 	h.isUnread = true
 	return true
 }
@@ -177,7 +178,7 @@ func (n *node) recordBackupCreation(name string, creator procfs.Process) {
 // The caller holds both locks.
 func (h *fileHandle) hasSeenVersion(isCoordinated bool) bool {
 	switch n := h.node; {
-	case n.volume.bases.findOwnBase(n.GetPath(), h.opener) == n.Entry.Stamp, h.isSuperseded && isCoordinated:
+	case n.volume.bases.FindOwnBase(n.GetPath(), h.opener) == n.Entry.Stamp, h.isSuperseded && isCoordinated:
 		return true
 	default:
 		// Some editors save through a handle that could read, but does not.
@@ -248,5 +249,33 @@ func (f *fileSystem) countClose(h *fileHandle, closer procfs.Process) {
 	// A redirection may also leave the file empty.
 	if h.shellCloseCount++; h.shellCloseCount > 1 && h.node.edit != nil && h.node.edit.saver == closer {
 		h.node.edit.isRedirected = true
+	}
+}
+
+// recordOwnerClose precedes the save at a close of h by owner, which is zero unless the process is hidden. The caller holds the mutex.
+func (h *fileHandle) recordOwnerClose(owner procfs.Process) {
+	n := h.node
+	if !owner.IsLockOwner() {
+		return
+	}
+	if e := n.edit; e != nil && h.changedEdit == e && !e.lockOwner.IsLockOwner() {
+		e.lockOwner = owner
+	}
+	// The late close of an earlier version must undo neither a reload nor this mount's save by rename.
+	isLatest := n.IsAttached() || !n.IsUnlinked && n.volume.bases.FindOwnerBase(n.GetPath(), owner) == tree.Stamp{}
+	if h.hasRead && h.base == n.Entry.Stamp && isLatest {
+		n.volume.bases.RecordOwnerRead(n.GetPath(), owner, h.base)
+	}
+}
+
+// applyOwnerBase precedes a commit of the edit of n, whose writer is known only by now. The caller holds both locks.
+func (n *node) applyOwnerBase() {
+	e := n.edit
+	hasRead := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.hasRead && h.changedEdit == e })
+	if e.isAppend || hasRead || !n.Entry.IsStored() || n.trunk != nil {
+		return
+	}
+	if own := n.volume.bases.FindOwnerBase(n.GetPath(), e.lockOwner); own != (tree.Stamp{}) {
+		e.isOutdated = e.isOutdated || own != n.Entry.Stamp
 	}
 }

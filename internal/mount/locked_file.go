@@ -157,7 +157,7 @@ func (f *fileSystem) collectGuardedMappings(n *node, l *ownedLock) {
 				if h.node != n || len(n.listInodes()) > 1 {
 					nodes[h.node] = true
 				}
-			} else if h.opened.startedAt.After(l.requestedAt) && l.mayGuard(h.node) {
+			} else if h.opened.StartedAt.After(l.requestedAt) && l.mayGuard(h.node) {
 				nodes[h.node] = true
 			}
 		}
@@ -351,7 +351,7 @@ func (f *fileSystem) expireReplacedName(n *node, current *tree.Entry) {
 
 // adoptLockedVersion counts the lock as another open of h. The caller holds both locks of n.
 func (n *node) adoptLockedVersion(current *tree.Entry, h *fileHandle) (needsEmptyCache bool) {
-	ownBase := n.volume.bases.findOwnBase(n.GetPath(), h.opener)
+	ownBase := n.volume.bases.FindOwnBase(n.GetPath(), h.opener)
 	switch e := n.edit; {
 	case current.Stamp == n.Entry.Stamp:
 	case e == nil || e.isAppend:

@@ -115,7 +115,7 @@ func (f *fileSystem) endLockUse(v *volume, l *ownedLock) {
 		l.useCount--
 		if _, isHeld := l.GetCondition(); !isHeld && l.useCount == 0 {
 			delete(v.locks, l.key)
-			delete(v.bases.hiddenLocks, l)
+			v.bases.RecordUnlock(l)
 			recordPath = l.takeRecordPath()
 		}
 	})

@@ -183,7 +183,7 @@ func (f *fileSystem) mergeEntry(n *node, found *tree.Entry, locked *node) bool {
 	switch {
 	case n.IsUnpublished():
 		// A read from before the creation may have found a file that was deleted since.
-		if n.isEmptyCreation() && found.Size > 0 && found.Version >= n.creation.minVersion {
+		if n.isEmptyCreation() && found.Size > 0 && found.Version >= n.creation.MinVersion {
 			n.DetachFromParent()
 		}
 	case !isAppended || found.FileType != n.FileType || (n.edit != nil && !n.edit.isAppend):

@@ -56,7 +56,7 @@ func (e *edit) bindMappedWrite(h *fileHandle, change *modification) {
 		e.bindEdit(other, change)
 		other.mayHaveWrittenPages = true
 		if !hasWriteLock && other.opener != h.opener && other.base != n.Entry.Stamp && !other.isSuperseded {
-			e.isOutdated = e.isOutdated || n.volume.bases.findOwnBase(n.GetPath(), other.opener) != n.Entry.Stamp
+			e.isOutdated = e.isOutdated || n.volume.bases.FindOwnBase(n.GetPath(), other.opener) != n.Entry.Stamp
 		}
 	}
 }

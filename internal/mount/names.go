@@ -85,7 +85,7 @@ func (f *fileSystem) commitNewEntry(ctx context.Context, parent *node, name stri
 	}, func(result *history.Result) {
 		created.ApplyContentResult(result)
 		if created.FileType.IsRegular() {
-			parent.volume.bases.recordCreation(parent.GetPath()+name, creator, created)
+			parent.volume.bases.RecordCreation(parent.GetPath()+name, creator, created)
 		}
 	})
 	if tree.IsNameTaken(err) {
@@ -201,21 +201,12 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 		err := f.commitInDirectories(ctx, []*node{parent}, tree.SharedWeight, func(m *engine.Mutation) {
 			var base tree.Stamp
 			if path = n.GetPath(); checksBase {
-				base = v.bases.findRemovalBase(path, sender, &n.Entry)
+				base = v.bases.FindRemovalBase(path, sender, &n.Entry)
 			}
 			m.AddCondition(base.MakeCondition(path))
 			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})
 		}, func(result *history.Result) {
-			deleted := new(n.Entry)
-			deleted.Content, deleted.Attributes, deleted.Version = nil, nil, result.Version-1
-			// A process that has seen the file deletes it knowingly, and its user's own change is no overlap.
-			isOwn := v.bases.isSavedByUser(path, sender.UserID, n.Entry.Stamp) ||
-				findExtendedVersion(v.bases.getBases(path), sender.UserID, &n.Entry) != n.Entry.FileVersion
-			if isOwn || v.bases.findBase(path, sender, &n.Entry) != (tree.Stamp{}) || sender.IsHidden() {
-				deleted = nil
-			}
-			v.bases.getHolder(sender).recordDeletion(makePathKey(path), deleted)
-			v.bases.recordRemoval(path, sender, n.Entry.Stamp)
+			v.bases.RecordDeletion(path, sender, &n.Entry, result.Version)
 			n.MarkRemoved(result)
 		})
 		if errors.Is(err, engine.ErrPathAbsent) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/mount/bases"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
@@ -39,7 +40,7 @@ type node struct {
 	// hasHadReader means that the file was opened for reading, other than by its creation.
 	hasHadReader bool
 	// creation is nil unless an open on this mount has created the file, and it still has that name.
-	creation *creation
+	creation *bases.Origin
 	// nextFrameNames are the names in the directory that would continue a numbered sequence of opens.
 	nextFrameNames map[string]bool
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.
@@ -60,15 +61,6 @@ type node struct {
 	savingOwner procfs.Process
 	// copiedStamp is the content that a refused rename has kept as a conflict copy.
 	copiedStamp tree.Stamp
-}
-
-// creation is the open with which a save by rename begins.
-type creation struct {
-	startedAt time.Time
-	// minVersion was decided before the open returned.
-	minVersion uint64
-	// isMoved means that a rename has since taken the file from the name that was opened.
-	isMoved bool
 }
 
 // asNode returns nil for nil.

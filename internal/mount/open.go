@@ -14,6 +14,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/bases"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
@@ -153,14 +154,14 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 
 // addHandle needs the mutex.
 func (f *fileSystem) addHandle(n *node, opener procfs.Process, flags uint32, hasEarlierName bool, out *fuse.OpenOut) *fileHandle {
-	opened := &creation{startedAt: time.Now(), minVersion: n.Entry.Version}
+	opened := &bases.Origin{StartedAt: time.Now(), MinVersion: n.Entry.Version}
 	h := &fileHandle{node: n, kernelNode: n.getKernelNode(), opener: opener, handleBase: makeHandleBase(n, opener, opened)}
 	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
 	h.isAppend, h.hasEarlierName = h.isWritable && flags&syscall.O_APPEND != 0, hasEarlierName
 	f.lastHandleID++
 	out.Fh, f.fileHandles[f.lastHandleID], n.handles = f.lastHandleID, h, append(n.handles, h)
 	if h.isReadable && flags&syscall.O_TRUNC == 0 {
-		h.hasUnusedBase = n.volume.bases.findOwnBase(n.GetPath(), opener) == tree.Stamp{}
+		h.hasUnusedBase = n.volume.bases.FindOwnBase(n.GetPath(), opener) == tree.Stamp{}
 		h.recordReadAccess()
 	}
 	if !h.isUnread {
@@ -220,7 +221,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		var inheritedFailure syscall.Errno
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND|syscall.O_TRUNC) == syscall.O_APPEND {
 			f.runLocked(func() {
-				inheritedFailure = parent.volume.bases.findLostChange(parent.GetPath()+name, opener.UserID, tree.Stamp{})
+				inheritedFailure = parent.volume.bases.FindLostChange(parent.GetPath()+name, opener.UserID, tree.Stamp{})
 			})
 		}
 		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {
@@ -240,11 +241,11 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		parent.RecordNameChange()
 		n := f.addNode(parent.volume, parent, name, created)
 		parent.recordBackupCreation(name, opener)
-		n.creation = &creation{startedAt: startedAt, minVersion: max(created.Version, parent.LookupVersion)}
-		n.volume.bases.recordChange(n.GetPath(), opener, created.Stamp, n.creation, false)
-		n.volume.bases.recordInheritedFailure(n.GetPath(), opener, inheritedFailure)
+		n.creation = &bases.Origin{StartedAt: startedAt, MinVersion: max(created.Version, parent.LookupVersion)}
+		n.volume.bases.RecordChange(n.GetPath(), opener, created.Stamp, n.creation, false)
+		n.volume.bases.RecordInheritedFailure(n.GetPath(), opener, inheritedFailure)
 		if in.Flags&syscall.O_EXCL != 0 {
-			n.volume.bases.recordSave(n.GetPath(), opener, created.Stamp, &created)
+			n.volume.bases.RecordSave(n.GetPath(), opener, created.Stamp, &created)
 		} else if !created.IsStored() {
 			f.beginEdit(n, opener)
 			n.edit.isOnlyCreation = in.Flags&syscall.O_TRUNC == 0

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/bases"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
@@ -87,18 +88,18 @@ func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
 func (f *fileSystem) checkSource(r *rename) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	bases, path := &r.source.volume.bases, r.source.GetPath()
-	switch failure := bases.findFailure(path, r.sender.UserID, &r.source.Entry); {
+	table, path := r.source.volume.bases, r.source.GetPath()
+	switch failure := table.FindFailure(path, r.sender.UserID, &r.source.Entry); {
 	case failure == 0 || r.source.edit != nil:
 		return nil
 	case failure == syscall.ESTALE:
-		bases.recordRefusedSource(path, r.sender)
+		table.RecordRefusedSource(path, r.sender)
 		return errConflict
 	case r.target == nil && r.source.Entry.Size > 0:
 		// The stored content may be a whole file, such as a log that is rotated, and it replaces nothing.
 		return nil
 	default:
-		bases.clearInheritedFailures(path)
+		table.ClearInheritedFailures(path)
 		return failure
 	}
 }
@@ -112,7 +113,7 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 			return err
 		}
 	}
-	var opened *creation
+	var opened *bases.Origin
 	var path string
 	var changeVersion uint64
 	var isChecked, isSeen bool
@@ -121,33 +122,33 @@ func (f *fileSystem) checkTarget(ctx context.Context, r *rename) (err error) {
 		if r.replaced == nil && r.target != nil {
 			found = r.target.Entry
 		}
-		opened, path = v.bases.findOrigin(r.source.GetPath(), r.sender, r.source.Entry.Stamp), r.newParent.GetPath()+r.newName
+		opened, path = v.bases.FindOrigin(r.source.GetPath(), r.sender, r.source.Entry.Stamp), r.newParent.GetPath()+r.newName
 		// Some libraries delete the target first, as Java's Files.move does. A file with its final name only replaces a backup.
 		replaced = found
-		deleted := v.bases.getHolder(r.sender).findDeletion(makePathKey(path))
-		if !found.IsPresent() && deleted != nil && opened != nil && !opened.isMoved {
+		deleted := v.bases.FindDeletion(path, r.sender)
+		if !found.IsPresent() && deleted != nil && opened != nil && !opened.IsMoved {
 			found = *deleted
 		}
 		isChecked = r.mayReplace && opened != nil && r.findTargetBase(path, &found) == tree.Stamp{}
-		isSeen = v.bases.isSavedByUser(path, r.sender.UserID, found.Stamp)
-		changeVersion = findExtendedVersion(v.bases.getBases(path), r.sender.UserID, &found)
+		isSeen = v.bases.IsSavedByUser(path, r.sender.UserID, found.Stamp)
+		changeVersion = v.bases.FindChangeVersion(path, r.sender.UserID, &found)
 	})
 	if r.replaced = nil; !isChecked || !found.FileType.IsRegular() {
 		return nil
 	}
-	if r.replaced = &replaced; isSeen || found.Size == 0 || changeVersion <= opened.minVersion {
+	if r.replaced = &replaced; isSeen || found.Size == 0 || changeVersion <= opened.MinVersion {
 		return nil
 	}
 	var version uint64
 	err = engine.RepeatWhileUnavailable(ctx, v.Timeout, func() (err error) {
-		version, err = v.Handle.BeginCall().ReadVersionAt(ctx, path, opened.startedAt)
+		version, err = v.Handle.BeginCall().ReadVersionAt(ctx, path, opened.StartedAt)
 		return err
 	})
 	if err != nil || changeVersion <= version {
 		return err
 	}
 	// New attributes and a directory's rename advance FileVersion too. If the earlier version cannot be read, the target counts as saved.
-	query := history.Query{Kind: history.QueryFile, AtVersion: true, Version: max(version, opened.minVersion), HasRange: true}
+	query := history.Query{Kind: history.QueryFile, AtVersion: true, Version: max(version, opened.MinVersion), HasRange: true}
 	f.runLocked(func() { query.Path = v.FindEarlierPath(path, query.Version) })
 	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
 	if err == nil && result.Answer.File != nil && tree.MakeEntry(path, result.Answer.File).Stamp == found.Stamp {
@@ -176,7 +177,7 @@ func (f *fileSystem) checkSourceBase(ctx context.Context, r *rename) error {
 	var base tree.Stamp
 	f.runLocked(func() {
 		path = r.source.GetPath()
-		base = r.source.volume.bases.findRemovalBase(path, r.sender, &current)
+		base = r.source.volume.bases.FindRemovalBase(path, r.sender, &current)
 	})
 	if base == (tree.Stamp{}) || base == current.Stamp {
 		return nil
@@ -191,7 +192,7 @@ func (f *fileSystem) restoreTarget(ctx context.Context, r *rename, deleted *tree
 		tree.RequireAbsentName(m, path)
 		m.AddChange(history.Change{Kind: history.ChangeCopyVersion, Source: path, Path: path, Version: deleted.Version})
 	}, func(*history.Result) {
-		r.source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(r.newParent.GetPath()+r.newName), nil)
+		r.source.volume.bases.ForgetDeletion(r.newParent.GetPath()+r.newName, r.sender)
 		r.newParent.RecordNameChange()
 	})
 	if tree.IsNameTaken(err) {
@@ -311,9 +312,9 @@ func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, confl
 			return err
 		}
 		defer f.runLocked(func() {
-			r.source.volume.bases.recordRefusedSource(r.source.GetPath(), r.sender)
-			r.source.volume.bases.recordRefusedTarget(conflictPath, r.sender)
-			r.source.volume.bases.recordHiddenConflict(conflictPath, r.sender, r.source.savingOwner)
+			r.source.volume.bases.RecordRefusedSource(r.source.GetPath(), r.sender)
+			r.source.volume.bases.RecordRefusedTarget(conflictPath, r.sender)
+			r.source.volume.bases.RecordHiddenConflict(conflictPath, r.sender, r.source.savingOwner)
 		})
 	}
 	return f.refuseNameChange(r.source.volume, r.sender, conflictPath, copyName)
@@ -328,8 +329,8 @@ func (r *rename) getOtherTypePath() string {
 }
 
 func (r *rename) addFileRename(m *engine.Mutation) {
-	bases, sourcePath, targetPath := &r.source.volume.bases, r.source.GetPath(), r.newParent.GetPath()+r.newName
-	if base := bases.findRemovalBase(sourcePath, r.sender, &r.source.Entry); r.checksBases && base != (tree.Stamp{}) {
+	table, sourcePath, targetPath := r.source.volume.bases, r.source.GetPath(), r.newParent.GetPath()+r.newName
+	if base := table.FindRemovalBase(sourcePath, r.sender, &r.source.Entry); r.checksBases && base != (tree.Stamp{}) {
 		m.AddCondition(base.MakeCondition(sourcePath))
 	}
 	m.AddCondition(tree.Stamp{FileID: r.source.Entry.FileID}.MakeCondition(sourcePath))
@@ -362,11 +363,11 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 
 // findTargetBase needs the mutex.
 func (r *rename) findTargetBase(path string, stored *tree.Entry) tree.Stamp {
-	bases := &r.source.volume.bases
-	if own := bases.findOwnerBase(path, r.source.savingOwner); own != (tree.Stamp{}) && own != stored.Stamp {
+	table := r.source.volume.bases
+	if own := table.FindOwnerBase(path, r.source.savingOwner); own != (tree.Stamp{}) && own != stored.Stamp {
 		return own
 	}
-	return bases.findBase(path, r.sender, stored)
+	return table.FindBase(path, r.sender, stored)
 }
 
 // getTargetEntry returns what the mount has last found under the new name. The caller holds the mutex.
@@ -412,10 +413,10 @@ func (r *rename) applyFileRename(result *history.Result) {
 		r.target.IsUnlinked = !r.target.hasOtherWriter(r.sender.UserID)
 	}
 	r.source.MoveTo(r.newParent.Node, r.newName, result)
-	source.volume.bases.getHolder(r.sender).recordDeletion(makePathKey(source.GetPath()), nil)
+	source.volume.bases.ForgetDeletion(source.GetPath(), r.sender)
 	if source.FileType.IsRegular() {
 		source.recordRename()
-		source.volume.bases.recordRename(sourcePath, source.GetPath(), r.sender, replaced, &source.Entry)
+		source.volume.bases.RecordRename(sourcePath, source.GetPath(), r.sender, replaced, &source.Entry)
 	}
 }
 
@@ -455,7 +456,7 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 	}, func(result *history.Result) {
 		r.source.MoveTo(r.newParent.Node, r.newName, result)
 		renamed = tree.DirectoryRename{Source: sourcePath, Target: targetPath + "/", Version: result.Version}
-		hasUnknownVersions = r.source.volume.bases.renamePrefix(renamed.Source, renamed.Target, r.sender)
+		hasUnknownVersions = r.source.volume.bases.RenamePrefix(renamed.Source, renamed.Target, r.sender)
 		r.source.volume.RecordDirectoryRename(renamed)
 	})
 	if hasUnknownVersions {
@@ -475,7 +476,7 @@ func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
 	}
 }
 
-// readMovedVersions follows baseTable.renamePrefix, which cannot know whether a base was current. After a failure, none counts as such.
+// readMovedVersions follows Table.RenamePrefix, which cannot know whether a base was current. After a failure, none counts as such.
 func (f *fileSystem) readMovedVersions(ctx context.Context, v *volume, renamed tree.DirectoryRename, userID uint32) {
 	query := history.Query{Kind: history.QueryList, Path: renamed.Target, WithoutAttributes: true}
 	for isTruncated := true; isTruncated; {
@@ -486,9 +487,8 @@ func (f *fileSystem) readMovedVersions(ctx context.Context, v *volume, renamed t
 		f.runLocked(func() {
 			for i := range result.Answer.Entries {
 				moved := &result.Answer.Entries[i]
-				if sourcePath := renamed.Source + moved.Path[len(renamed.Target):]; len(v.bases.getBases(sourcePath)) > 0 {
-					v.bases.recordMovedVersion(sourcePath, userID, tree.Stamp{FileID: moved.File.ID, ContentVersion: moved.File.ContentVersion})
-				}
+				sourcePath := renamed.Source + moved.Path[len(renamed.Target):]
+				v.bases.RecordMovedVersion(sourcePath, userID, tree.Stamp{FileID: moved.File.ID, ContentVersion: moved.File.ContentVersion})
 				query.StartAfter = moved.Path
 			}
 		})

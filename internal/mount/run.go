@@ -79,7 +79,7 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 	}
 	f.runLocked(func() {
 		for _, v := range f.volumes {
-			v.bases.closeLog()
+			v.bases.CloseLog()
 		}
 	})
 	return err

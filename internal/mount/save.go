@@ -159,7 +159,7 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 	}
 	f.runLocked(func() {
 		e.hasFailed = true
-		n.volume.bases.recordFailure(n.GetPath(), e.saver, n.Entry.Stamp, findErrorNumber(err))
+		n.volume.bases.RecordFailure(n.GetPath(), e.saver, n.Entry.Stamp, findErrorNumber(err))
 	})
 	f.keepUnsavedContent(n, err)
 	f.dropUncertainAppends(n, err)

@@ -112,7 +112,7 @@ func (f *fileSystem) settleUncertainSave(ctx context.Context, parent *node, name
 	if v.uncertainSaves[path] == save {
 		if delete(v.uncertainSaves, path); isRenamed || isWritten {
 			save.applied = found.Stamp
-			v.bases.recordSave(path, save.saver, save.replaced, found)
+			v.bases.RecordSave(path, save.saver, save.replaced, found)
 		}
 	}
 	return nil

@@ -20,7 +20,7 @@ func TestUncertainSaveWithASetTimeMatchesOnlyItsContent(t *testing.T) {
 	changes := attributeChanges{posixattr.ModTimeKey: new(posixattr.FormatTime(modTime))}
 	recordSave := func(prepared *content.Prepared) *uncertainSave {
 		n := &node{
-			volume: &volume{uncertainSaves: map[string]*uncertainSave{}}, Node: tree.New(nil).AddNode(new(tree.Volume), *makeStoredEntry(1), nil),
+			volume: &volume{uncertainSaves: map[string]*uncertainSave{}}, Node: tree.New(nil).AddNode(new(tree.Volume), *makeStoredEntry2(1), nil),
 			edit: &edit{modTime: modTime, attributes: changes},
 		}
 		n.recordUncertainSave(prepared)

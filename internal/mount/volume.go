@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/bases"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -25,7 +26,7 @@ type volume struct {
 	// mayBeReadOnly is set from a refusal by the allocation's setting until a read shows that it has ended.
 	mayBeReadOnly atomic.Bool
 	// fileSystem.mutex guards the fields below.
-	bases baseTable
+	bases *bases.Table
 	quota quotaEstimate
 	locks map[lockKey]*ownedLock
 	// flockedIDs has the files on which flock was called.
@@ -55,7 +56,7 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 		if known := f.volumes[allocation.ID]; known != nil {
 			v = known
 		} else if isWritable = !f.config.IsReadOnly; isWritable {
-			v.bases.loadLog(&f.config, allocation.ID)
+			v.bases.LoadLog(f.config.CacheDirectory, f.config.Directory, allocation.ID, f.config.Logger)
 		}
 		f.volumes[allocation.ID] = v
 	})
@@ -72,7 +73,7 @@ func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, i
 		UploadLimit: content.NewUploadLimit(), DownloadLimit: content.NewDownloadLimit(),
 	}
 	return &volume{
-		Volume: f.tree.NewVolume(store, f.config.Prefix, inodeMask), bases: makeBaseTable(&f.threads),
+		Volume: f.tree.NewVolume(store, f.config.Prefix, inodeMask), bases: bases.NewTable(f.threads.FindLineage),
 		locks: map[lockKey]*ownedLock{}, flockedIDs: map[uint64]bool{},
 		lateSaves: map[*fileHandle]time.Time{}, uncertainSaves: map[string]*uncertainSave{},
 	}

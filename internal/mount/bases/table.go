@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package bases
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxBaseCount bounds a baseTable to about 140 MiB.
+	// maxBaseCount bounds a Table to about 140 MiB.
 	maxBaseCount = 1_000_000
 	// anyUserID is no user's ID.
 	anyUserID = math.MaxUint32
@@ -24,8 +24,8 @@ const (
 	minSweptCount, minSweptPathCount = 10_000, 16
 )
 
-// baseTable stores the bases of one volume. It discards one only if no process can use it again, or else remembers the eviction.
-type baseTable struct {
+// Table stores the bases of one volume. It discards one only if no process can use it again, or else remembers the eviction.
+type Table struct {
 	// directories maps a directory, and the hash of a name, to bases in the order of their last change of version.
 	directories map[string]map[uint64][]base
 	holders     map[procfs.Process]*baseHolder
@@ -36,10 +36,10 @@ type baseTable struct {
 	// The table is swept once it has sweptCount bases and holders.
 	baseCount, maxCount, sweptCount int
 	log                             *baseLog
-	threads                         *threadTable
-	// lockEpoch counts the exclusive locks of hidden processes. hiddenLocks has its value for each one that is held.
+	system                          system
+	// lockEpoch counts the exclusive locks of hidden processes. hiddenLocks has those that are held.
 	lockEpoch   uint32
-	hiddenLocks map[*ownedLock]uint32
+	hiddenLocks map[any]hiddenLock
 }
 
 type pathKey struct {
@@ -57,10 +57,11 @@ type evictedKey struct {
 	isSession bool
 }
 
-func makeBaseTable(threads *threadTable) baseTable {
-	return baseTable{
+// NewTable returns an empty table without a log. findLineage must not wait for the mount.
+func NewTable(findLineage func(procfs.Process) []procfs.Relative) *Table {
+	return &Table{
 		directories: map[string]map[uint64][]base{}, holders: map[procfs.Process]*baseHolder{}, evictedVersions: map[evictedKey]uint64{},
-		maxCount: maxBaseCount, sweptCount: minSweptCount, threads: threads, hiddenLocks: map[*ownedLock]uint32{},
+		maxCount: maxBaseCount, sweptCount: minSweptCount, system: hostSystem(findLineage), hiddenLocks: map[any]hiddenLock{},
 		moveTargets: map[moveKey]pathKey{},
 	}
 }
@@ -70,13 +71,13 @@ func makePathKey(filePath string) pathKey {
 	return pathKey{directory, xxh3.HashString(name)}
 }
 
-func (t *baseTable) getHolder(p procfs.Process) *baseHolder { return t.getHolderAt(p, math.MaxUint64) }
+func (t *Table) getHolder(p procfs.Process) *baseHolder { return t.getHolderAt(p, math.MaxUint64) }
 
 // getHolderAt returns the holder for a base that was current at version.
-func (t *baseTable) getHolderAt(p procfs.Process, version uint64) *baseHolder {
+func (t *Table) getHolderAt(p procfs.Process, version uint64) *baseHolder {
 	holder := t.holders[p]
 	if holder == nil {
-		holder = makeBaseHolder(p, t.threads.FindLineage(p))
+		holder = makeBaseHolder(t.system, p)
 		holder.minVersion, t.holders[p] = version, holder
 	}
 	holder.minVersion = min(holder.minVersion, version)
@@ -84,19 +85,19 @@ func (t *baseTable) getHolderAt(p procfs.Process, version uint64) *baseHolder {
 }
 
 // getBases returns a slice that the caller must not modify.
-func (t *baseTable) getBases(filePath string) []base {
+func (t *Table) getBases(filePath string) []base {
 	key := makePathKey(filePath)
 	return t.directories[key.directory][key.nameHash]
 }
 
 // updateBases replaces the bases of filePath by the result of update, which may modify its argument.
-func (t *baseTable) updateBases(filePath string, update func([]base) []base) {
+func (t *Table) updateBases(filePath string, update func([]base) []base) {
 	t.updateKey(makePathKey(filePath), update)
 	t.sweepIfFull()
 }
 
 // updateDirectories is updateBases for each path that begins with prefix.
-func (t *baseTable) updateDirectories(prefix string, update func(pathKey, []base) []base) {
+func (t *Table) updateDirectories(prefix string, update func(pathKey, []base) []base) {
 	var keys []pathKey
 	for directory, names := range t.directories {
 		if strings.HasPrefix(directory, prefix) {
@@ -111,11 +112,11 @@ func (t *baseTable) updateDirectories(prefix string, update func(pathKey, []base
 	t.sweepIfFull()
 }
 
-func (t *baseTable) updateKey(key pathKey, update func([]base) []base) {
+func (t *Table) updateKey(key pathKey, update func([]base) []base) {
 	previous := t.directories[key.directory][key.nameHash]
 	bases := update(slices.Clone(previous))
 	if count := len(bases); count > len(previous) && count%minSweptPathCount == 0 {
-		bases = livenessCache{}.removeUnusedBases(bases)
+		bases = t.makeLivenessCache().removeUnusedBases(bases)
 	}
 	if !slices.Equal(bases, previous) {
 		t.setBases(key, bases)
@@ -124,7 +125,7 @@ func (t *baseTable) updateKey(key pathKey, update func([]base) []base) {
 	}
 }
 
-func (t *baseTable) setBases(key pathKey, bases []base) {
+func (t *Table) setBases(key pathKey, bases []base) {
 	names := t.directories[key.directory]
 	if names == nil {
 		names = map[uint64][]base{}
@@ -150,16 +151,23 @@ func (t *baseTable) setBases(key pathKey, bases []base) {
 }
 
 // livenessCache spares a sweep repeated system calls.
-type livenessCache map[*baseHolder]liveness
+type livenessCache struct {
+	system  system
+	holders map[*baseHolder]liveness
+}
+
+func (t *Table) makeLivenessCache() livenessCache {
+	return livenessCache{t.system, map[*baseHolder]liveness{}}
+}
 
 type liveness struct{ isRunning, hasSession bool }
 
 func (c livenessCache) findLiveness(holder *baseHolder) liveness {
-	found, isKnown := c[holder]
+	found, isKnown := c.holders[holder]
 	if !isKnown {
-		found.isRunning = holder.MayBeRunning()
-		found.hasSession = found.isRunning || holder.mayHaveSession()
-		c[holder] = found
+		found.isRunning = c.system.mayBeRunning(holder.Process)
+		found.hasSession = found.isRunning || holder.mayHaveSession(c.system)
+		c.holders[holder] = found
 	}
 	return found
 }
@@ -169,10 +177,10 @@ func (c livenessCache) removeUnusedBases(bases []base) (kept []base) {
 	for _, b := range bases {
 		// Only the oldest read of a session counts. That of a running process may yet be replaced.
 		isRepeatedRead := slices.ContainsFunc(kept, func(older base) bool {
-			return older.scope == sessionScope && !older.isHint && older.removal == notRemoved && older.holder.sharesSession(b.holder) &&
+			return older.scope == sessionScope && !older.isHint() && older.removal == notRemoved && older.holder.sharesSession(b.holder) &&
 				!c.findLiveness(older.holder).isRunning
 		})
-		isInherited := b.scope == sessionScope && !isRepeatedRead || b.scope > 0 && b.holder.lineage[b.scope-1].MayBeRunning()
+		isInherited := b.scope == sessionScope && !isRepeatedRead || b.scope > 0 && c.system.mayBeRunning(b.holder.lineage[b.scope-1])
 		hasOrigin := b.origin != nil && !slices.ContainsFunc(kept, func(older base) bool {
 			return older.origin != nil && older.stamp == b.stamp && older.holder.sharesSession(b.holder)
 		})
@@ -183,15 +191,15 @@ func (c livenessCache) removeUnusedBases(bases []base) (kept []base) {
 	return kept
 }
 
-func (t *baseTable) sweepIfFull() {
+func (t *Table) sweepIfFull() {
 	if t.baseCount+len(t.holders) >= t.sweptCount || t.log.needsRewrite(t.baseCount) {
 		t.sweepBases()
 	}
 }
 
 // sweepBases removes what is unused, evicts what exceeds three quarters of the limit, and rewrites the log.
-func (t *baseTable) sweepBases() {
-	cache, counts := livenessCache{}, map[*baseHolder]int{}
+func (t *Table) sweepBases() {
+	cache, counts := t.makeLivenessCache(), map[*baseHolder]int{}
 	t.filterBases(func(bases []base) []base {
 		bases = cache.removeUnusedBases(bases)
 		for _, b := range bases {
@@ -200,13 +208,15 @@ func (t *baseTable) sweepBases() {
 		return bases
 	})
 	t.evictHolders(counts, t.baseCount-t.maxCount/4*3)
-	maps.DeleteFunc(t.holders, func(_ procfs.Process, holder *baseHolder) bool { return counts[holder] == 0 && !holder.MayBeRunning() })
+	maps.DeleteFunc(t.holders, func(_ procfs.Process, holder *baseHolder) bool {
+		return counts[holder] == 0 && !t.system.mayBeRunning(holder.Process)
+	})
 	size := t.baseCount + len(t.holders)
 	t.sweptCount = size + min(max(size, minSweptCount), t.maxCount/4)
 	t.log.rewriteLog(t)
 }
 
-func (t *baseTable) filterBases(filter func([]base) []base) {
+func (t *Table) filterBases(filter func([]base) []base) {
 	for directory, names := range t.directories {
 		for nameHash, bases := range names {
 			if kept := filter(bases); len(kept) < len(bases) {
@@ -216,14 +226,14 @@ func (t *baseTable) filterBases(filter func([]base) []base) {
 	}
 }
 
-func (t *baseTable) recordEviction(key evictedKey, version uint64) {
+func (t *Table) recordEviction(key evictedKey, version uint64) {
 	if earlier, isKnown := t.evictedVersions[key]; !isKnown || version < earlier {
 		t.evictedVersions[key] = version
 	}
 }
 
 // findEviction returns the lowest version that was recorded for key, or for its process with anyUserID.
-func (t *baseTable) findEviction(key evictedKey) (minVersion uint64, isEvicted bool) {
+func (t *Table) findEviction(key evictedKey) (minVersion uint64, isEvicted bool) {
 	minVersion, isEvicted = t.evictedVersions[key]
 	key.process.UserID = anyUserID
 	if version, isFound := t.evictedVersions[key]; isFound && (!isEvicted || version < minVersion) {
@@ -233,7 +243,7 @@ func (t *baseTable) findEviction(key evictedKey) (minVersion uint64, isEvicted b
 }
 
 // evictHolders begins with those that have the most bases, so a backup that reads every file does not evict the few of an editor.
-func (t *baseTable) evictHolders(counts map[*baseHolder]int, excessCount int) {
+func (t *Table) evictHolders(counts map[*baseHolder]int, excessCount int) {
 	if excessCount <= 0 {
 		return
 	}
@@ -245,7 +255,7 @@ func (t *baseTable) evictHolders(counts map[*baseHolder]int, excessCount int) {
 	}
 	t.filterBases(func(bases []base) []base {
 		return slices.DeleteFunc(slices.Clone(bases), func(b base) bool {
-			if isEvicted[b.holder] && !b.isHint {
+			if isEvicted[b.holder] && !b.isHint() {
 				t.recordEviction(evictedKey{process: b.holder.Process}, b.holder.minVersion)
 				if b.scope != emptyScope {
 					t.recordEviction(evictedKey{process: b.holder.session, isSession: true}, b.holder.minVersion)
@@ -254,5 +264,5 @@ func (t *baseTable) evictHolders(counts map[*baseHolder]int, excessCount int) {
 			return isEvicted[b.holder]
 		})
 	})
-	maps.DeleteFunc(t.evictedVersions, func(key evictedKey, _ uint64) bool { return !key.isSession && !key.process.MayBeRunning() })
+	maps.DeleteFunc(t.evictedVersions, func(key evictedKey, _ uint64) bool { return !key.isSession && !t.system.mayBeRunning(key.process) })
 }

@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package bases
 
 import (
 	"slices"
@@ -32,26 +32,26 @@ type deletion struct {
 	deleted *tree.Entry
 }
 
-// recordDeletion takes nil if no rename to key can conflict with an earlier deletion.
-func (h *baseHolder) recordDeletion(key pathKey, deleted *tree.Entry) {
+// setDeleted takes nil if no rename to key can conflict with an earlier deletion.
+func (h *baseHolder) setDeleted(key pathKey, deleted *tree.Entry) {
 	h.deletions = slices.DeleteFunc(h.deletions, func(earlier deletion) bool { return earlier.key == key })
 	if deleted != nil {
 		h.deletions = append(h.deletions[max(len(h.deletions)+1-maxDeletionCount, 0):], deletion{key, deleted})
 	}
 }
 
-// findDeletion returns nil if recordDeletion has none for key.
-func (h *baseHolder) findDeletion(key pathKey) *tree.Entry {
+// findDeleted returns nil if setDeleted has none for key.
+func (h *baseHolder) findDeleted(key pathKey) *tree.Entry {
 	if index := slices.IndexFunc(h.deletions, func(found deletion) bool { return found.key == key }); index >= 0 {
 		return h.deletions[index].deleted
 	}
 	return nil
 }
 
-func makeBaseHolder(p procfs.Process, relatives []procfs.Relative) *baseHolder {
-	identify := func(id int) procfs.Process { return procfs.IdentifyProcess(id, p.UserID) }
+func makeBaseHolder(s system, p procfs.Process) *baseHolder {
+	identify := func(id int) procfs.Process { return s.identifyProcess(id, p.UserID) }
 	holder := &baseHolder{Process: p, lineage: []procfs.Process{p}, sessionDepth: 1}
-	for i, found := range relatives {
+	for i, found := range s.findLineage(p) {
 		if i == 0 {
 			holder.session = identify(found.SessionID)
 			continue
@@ -64,8 +64,8 @@ func makeBaseHolder(p procfs.Process, relatives []procfs.Relative) *baseHolder {
 }
 
 // mayHaveSession reports whether the shell or script that started h may still run.
-func (h *baseHolder) mayHaveSession() bool {
-	return h.session.IsRunning() || slices.ContainsFunc(h.lineage[:h.sessionDepth], procfs.Process.MayBeRunning)
+func (h *baseHolder) mayHaveSession(s system) bool {
+	return s.isRunning(h.session) || slices.ContainsFunc(h.lineage[:h.sessionDepth], s.mayBeRunning)
 }
 
 // sharesSession is true for processes of one user and session. The instance of a leader that has ended is 0.

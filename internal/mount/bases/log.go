@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package bases
 
 import (
 	"bufio"
@@ -33,7 +33,7 @@ const (
 	logRetryInterval = 10 * time.Second
 )
 
-// baseLog keeps a baseTable in the cache directory, because editors outlive a restart of the mount.
+// baseLog keeps a Table in the cache directory, because editors outlive a restart of the mount.
 // It needs no sync, because none outlives a crash of the machine. A nil log keeps nothing.
 //
 // The file has a logHeader, and then a pathRecord for each change. Each begins with its length.
@@ -66,14 +66,14 @@ type pathRecord struct {
 	bases []base
 }
 
-// loadLog adds the bases that the previous mount of the same directory and allocation has left, and logs all later changes.
-func (t *baseTable) loadLog(config *Config, id cluster.AllocationID) {
-	name := fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(config.Directory, "\x00", id)))
-	path := filepath.Join(config.CacheDirectory, baseDirectoryName, name)
-	t.log = &baseLog{path: path, processSpace: procfs.ReadProcessSpace(), logger: config.Logger}
+// LoadLog adds the bases that the previous mount of the same directory and allocation has left, and logs all later changes.
+func (t *Table) LoadLog(cacheDirectory, mountPoint string, id cluster.AllocationID, logger *slog.Logger) {
+	name := fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(mountPoint, "\x00", id)))
+	path := filepath.Join(cacheDirectory, baseDirectoryName, name)
+	t.log = &baseLog{path: path, processSpace: procfs.ReadProcessSpace(), logger: logger}
 	records, err := os.ReadFile(t.log.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		config.Logger.Error("the bases of the previous mount cannot be read; reload open files before saving them", "error", err)
+		logger.Error("the bases of the previous mount cannot be read; reload open files before saving them", "error", err)
 	}
 	var header logHeader
 	if takeRecord(&records, &header) && header.processSpace == t.log.processSpace {
@@ -100,7 +100,7 @@ func (t *baseTable) loadLog(config *Config, id cluster.AllocationID) {
 }
 
 // evictRunningProcesses follows the loss of bases that any process may have had since version.
-func (t *baseTable) evictRunningProcesses(version uint64) {
+func (t *Table) evictRunningProcesses(version uint64) {
 	identify := func(id int) procfs.Process { return procfs.IdentifyProcess(id, anyUserID) }
 	t.recordEviction(evictedKey{process: identify(0)}, version)
 	for _, lineage := range procfs.ReadAllLineages() {
@@ -115,7 +115,7 @@ func (l *baseLog) markUnloggedBases(bases []base) {
 		return
 	}
 	for _, b := range bases {
-		if version := b.holder.minVersion; !b.isHint && (!l.hasMarker || version < l.markedVersion) {
+		if version := b.holder.minVersion; !b.isHint() && (!l.hasMarker || version < l.markedVersion) {
 			l.markedVersion, l.hasMarker = version, os.WriteFile(l.path+markerSuffix+strconv.FormatUint(version, 10), nil, 0o600) == nil
 		}
 	}
@@ -131,8 +131,8 @@ func (l *baseLog) listMarkers() (paths []string) {
 	return paths
 }
 
-// closeLog runs when the mount stops. It deletes a log that no process can use.
-func (t *baseTable) closeLog() {
+// CloseLog runs when the mount stops. It deletes a log that no process can use.
+func (t *Table) CloseLog() {
 	l := t.log
 	if t.log = nil; l == nil {
 		return
@@ -182,7 +182,7 @@ func (l *baseLog) needsRewrite(baseCount int) bool {
 	return l != nil && l.baseCount > 4*max(baseCount, minSweptCount)
 }
 
-func (l *baseLog) rewriteLog(t *baseTable) {
+func (l *baseLog) rewriteLog(t *Table) {
 	if l == nil {
 		return
 	}
@@ -260,6 +260,9 @@ func (r *pathRecord) Code(c *codec.Codec) {
 				codePathKey(&m.source, c)
 				c.Bool(&m.mayBeTemporary)
 			})
+			if c.IsDecoding() && r.bases[i].move != nil {
+				r.bases[i].state = stateMoved
+			}
 		}
 	}
 }
@@ -280,13 +283,13 @@ func codeBase(b *base, c *codec.Codec) {
 	codec.Uint(c, &b.holder.minVersion)
 	codec.Uint(c, &b.stamp.FileID)
 	codec.Uint(c, &b.stamp.ContentVersion)
-	codec.Optional(c, &b.origin, func(origin *creation, c *codec.Codec) {
-		startedAt := origin.startedAt.UnixNano()
+	codec.Optional(c, &b.origin, func(origin *Origin, c *codec.Codec) {
+		startedAt := origin.StartedAt.UnixNano()
 		if codec.Int(c, &startedAt); c.IsDecoding() {
-			origin.startedAt = time.Unix(0, startedAt)
+			origin.StartedAt = time.Unix(0, startedAt)
 		}
-		codec.Uint(c, &origin.minVersion)
-		c.Bool(&origin.isMoved)
+		codec.Uint(c, &origin.MinVersion)
+		c.Bool(&origin.IsMoved)
 	})
 	codec.Uint(c, &b.extendedVersion)
 	codec.Int(c, &b.scope)
@@ -295,12 +298,29 @@ func codeBase(b *base, c *codec.Codec) {
 	codec.Uint(c, &failure)
 	b.failure = syscall.Errno(failure)
 	c.Bool(&b.isFailureInherited)
-	c.Bool(&b.isHint)
-	c.Bool(&b.hasRead)
-	c.Bool(&b.isSaver)
-	c.Bool(&b.isRedirected)
+	codeState(b, c)
 	if depth := b.holder.sessionDepth; depth < 1 || depth > len(b.holder.lineage) || b.scope < sessionScope || int(b.scope) > depth {
 		c.Fail("base has scope %d, session depth %d and %d relatives", b.scope, depth, len(b.holder.lineage))
+	}
+}
+
+// codeState uses the flags of release 0.2.0. stateMoved follows from the move at the end of the record.
+func codeState(b *base, c *codec.Codec) {
+	isHint, hasRead, isRedirected := b.isHint(), b.hasRead(), b.state == stateRedirected
+	c.Bool(&isHint)
+	c.Bool(&hasRead)
+	c.Bool(&b.isSaver)
+	c.Bool(&isRedirected)
+	switch {
+	case !c.IsDecoding():
+	case isHint:
+		b.state = stateHint
+	case hasRead:
+		b.state = stateRead
+	case isRedirected:
+		b.state = stateRedirected
+	default:
+		b.state = stateWritten
 	}
 }
 
