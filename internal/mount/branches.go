@@ -85,7 +85,7 @@ func (f *fileSystem) separateUsers(h *fileHandle) (isSeparated bool) {
 		return false
 	case !slices.ContainsFunc(own, usesPages):
 		f.addBranch(n, own).tryAcquireLock()
-	case !slices.ContainsFunc(others, usesPages) && len(e.fencingLocks) == 0:
+	case !slices.ContainsFunc(others, usesPages) && len(e.fence.ListFencingLocks()) == 0:
 		// An edit under a lock stays, because the unlock finds it by its node.
 		branch := f.addBranch(n, others)
 		if branch.edit, branch.writerLockedIDs, n.edit = e, n.writerLockedIDs, nil; branch.isEditAbandoned() {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
@@ -78,13 +79,13 @@ func (t *threadTable) countExactStat(threadID uint32, nodeID uint64) (isPermitte
 
 // expireAttributes follows the grant of l through h. It makes the next stat of each other file that the holder can reach read its name.
 // It invalidates a name only if it is known to be outdated, because that also ends any bind mount on it.
-func (f *fileSystem) expireAttributes(ctx context.Context, h *fileHandle, l *ownedLock) error {
+func (f *fileSystem) expireAttributes(ctx context.Context, h *fileHandle, l *locks.Lock) error {
 	v, isOpenByName := f.getHandleNode(h).volume, map[*node]bool{}
 	var lockedAt time.Time
 	f.runLocked(func() {
 		lockedAt = time.Now()
 		for _, open := range f.fileHandles {
-			if open.node.volume == v && open.isReadable && l.holder.isCaller(open.opener) {
+			if open.node.volume == v && open.isReadable && l.Holder.IsCaller(open.opener) {
 				isOpenByName[open.node] = false
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
@@ -53,7 +54,8 @@ type edit struct {
 	// writers has the IDs of the processes whose close saves the edit. A process may change its user before the close.
 	writers map[int]bool
 	appendState
-	editLocks
+	// fence is guarded only by the mutex.
+	fence locks.Fence
 	// isOnlyCreation means that an open without O_TRUNC has begun the edit, and that no change has followed. It replaces no content.
 	isOnlyCreation bool
 	// isOutdated means that a writer has not seen the version that the edit would replace.

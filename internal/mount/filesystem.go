@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
@@ -42,7 +43,7 @@ type fileSystem struct {
 	// releases has those that continue after their request.
 	releases sync.WaitGroup
 	// lockRecords lets the next mount of the directory fence the holders of this one's locks.
-	lockRecords lockRecords
+	lockRecords locks.Records
 	// isUsedBySamba stops the kernel from caching the names of files. Samba opens a file with O_PATH, and then again through
 	// that descriptor, so the kernel cannot repeat the lookup of an outdated name.
 	isUsedBySamba atomic.Bool
@@ -61,7 +62,7 @@ func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*
 	if err != nil {
 		return nil, fmt.Errorf("cache directory: %w", err)
 	}
-	records, err := loadLockRecords(&config)
+	records, err := locks.LoadRecords(config.CacheDirectory, config.Directory, config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("cache directory: %w", err)
 	}

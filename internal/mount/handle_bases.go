@@ -212,26 +212,6 @@ func (f *fileSystem) advanceHandles(n *node, e *edit, previous tree.Stamp) {
 	}
 }
 
-// listLockedFileIDs returns the files on which the opener of h holds a lock. The caller holds the mutex.
-func (h *fileHandle) listLockedFileIDs() (fileIDs []uint64) {
-	for _, l := range h.node.volume.locks {
-		if _, isHeld := l.GetCondition(); isHeld && l.holder.isCaller(h.opener) {
-			fileIDs = append(fileIDs, l.key.fileID)
-		}
-	}
-	return fileIDs
-}
-
-// hasReadLock reports whether the opener of h has only a shared lock on its file. The caller holds the mutex.
-func (h *fileHandle) hasReadLock() bool {
-	for _, l := range h.node.volume.locks {
-		if l.key.fileID == h.node.Entry.FileID && !l.wasExclusive && l.holder.isCaller(h.opener) {
-			return true
-		}
-	}
-	return false
-}
-
 // isCoordinated reports whether h locks a file that the last writer of its node had locked, as the users of a database do.
 // The caller holds the mutex.
 func (h *fileHandle) isCoordinated() bool {

@@ -28,8 +28,8 @@ func (n *node) hasEarlierHandle(opener procfs.Process) bool {
 
 // joinLockedNodes follows the open of h, which may be under a lock on another node of its file. The caller holds the mutex.
 func (f *fileSystem) joinLockedNodes(h *fileHandle) {
-	for _, l := range h.node.volume.locks {
-		if _, isHeld := l.GetCondition(); isHeld && l.key.fileID == h.node.Entry.FileID && l.handle != nil && l.holder.isCaller(h.opener) {
+	for l := range h.node.volume.locks.ListLocks() {
+		if l.IsHeld() && l.Key.FileID == h.node.Entry.FileID && l.Handle != nil && l.Holder.IsCaller(h.opener) {
 			f.joinNodes(f.listLockedNodes(h.node, l))
 		}
 	}

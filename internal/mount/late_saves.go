@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/mount/locks"
 )
 
 // Requests are handled concurrently, so a release may begin after a later request. These bound the wait for one.
@@ -36,12 +37,12 @@ func (f *fileSystem) waitForLateSaves(ctx context.Context, unlocked *node) error
 }
 
 // waitForLateSavesOfLock takes nil if no lock ends.
-func (f *fileSystem) waitForLateSavesOfLock(ctx context.Context, unlocked *node, l *ownedLock) error {
+func (f *fileSystem) waitForLateSavesOfLock(ctx context.Context, unlocked *node, l *locks.Lock) error {
 	var closed map[*fileHandle]time.Time
 	f.runLocked(func() {
 		closed = maps.Clone(unlocked.volume.lateSaves)
 		for h, deadline := range closed {
-			if e := h.node.edit; e != nil && e.size == 0 && e.fencingLocks[l] && l.wasExclusive {
+			if e := h.node.edit; e != nil && e.size == 0 && e.fence.IsFencedBy(l) && l.IsExclusive() {
 				closed[h] = deadline.Add(lockedReleaseTimeout)
 			}
 		}

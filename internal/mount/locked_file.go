@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
@@ -113,10 +114,10 @@ func (n *node) mayHaveMappedWrites() bool {
 
 // listLockedNodes returns n, and each other node of the file of l that its holder has open. The caller holds the mutex.
 // A file has several nodes if it was opened before and after another mount's save, and a lock covers all of them.
-func (f *fileSystem) listLockedNodes(n *node, l *ownedLock) []*node {
+func (f *fileSystem) listLockedNodes(n *node, l *locks.Lock) []*node {
 	nodes := []*node{n}
 	for _, h := range f.fileHandles {
-		if other := h.node; other.volume == n.volume && other.Entry.FileID == l.key.fileID && l.holder.isCaller(h.opener) {
+		if other := h.node; other.volume == n.volume && other.Entry.FileID == l.Key.FileID && l.Holder.IsCaller(h.opener) {
 			if !slices.Contains(nodes, other) {
 				nodes = append(nodes, other)
 			}
@@ -130,10 +131,10 @@ func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
 	var nodes []*node
 	f.runLocked(func() {
 		key := makeLockKey(n, in)
-		for _, l := range n.volume.locks {
+		for l := range n.volume.locks.ListLocks() {
 			// A node that has become a conflict copy has another ID.
-			isOwned := l.key.owner == key.owner && l.key.isByteRange == key.isByteRange
-			if l.wasExclusive && (l.key == key || isOwned && l.handle != nil && l.handle.node == n) {
+			isOwned := l.Key.Owner == key.Owner && l.Key.IsByteRange == key.IsByteRange
+			if l.IsExclusive() && (l.Key == key || isOwned && l.Handle != nil && getLockHandle(l).node == n) {
 				nodes = append(nodes, slices.DeleteFunc(f.listLockedNodes(n, l), func(locked *node) bool { return !locked.mayHaveMappedWrites() })...)
 			}
 		}
@@ -145,19 +146,19 @@ func (f *fileSystem) collectMappedWrites(n *node, in *fuse.LkIn) {
 
 // collectGuardedMappings is collectMappedWrites for the other inodes of the file of l, and the files that its holder has opened under it.
 // The changed pages of an earlier mapping may be from before the lock.
-func (f *fileSystem) collectGuardedMappings(n *node, l *ownedLock) {
+func (f *fileSystem) collectGuardedMappings(n *node, l *locks.Lock) {
 	nodes := map[*node]bool{}
 	f.runLocked(func() {
 		for _, h := range f.fileHandles {
-			if !l.wasExclusive || !h.isReadable || !h.isWritable || h.node.volume != n.volume || !l.holder.isCaller(h.opener) {
+			if !l.IsExclusive() || !h.isReadable || !h.isWritable || h.node.volume != n.volume || !l.Holder.IsCaller(h.opener) {
 				continue
 			}
-			if h.node.Entry.FileID == l.key.fileID {
+			if h.node.Entry.FileID == l.Key.FileID {
 				// A close that ends the lock writes only the pages of its own inode.
 				if h.node != n || len(n.listInodes()) > 1 {
 					nodes[h.node] = true
 				}
-			} else if h.opened.StartedAt.After(l.requestedAt) && l.mayGuard(h.node) {
+			} else if h.opened.StartedAt.After(l.RequestedAt) && h.node.isGuardedBy(l) {
 				nodes[h.node] = true
 			}
 		}
@@ -168,19 +169,18 @@ func (f *fileSystem) collectGuardedMappings(n *node, l *ownedLock) {
 }
 
 // collectUnlessLocked leaves another file that l's holder has locked to that lock's release, if its thread may be asking for the size.
-func (f *fileSystem) collectUnlessLocked(n *node, l *ownedLock) {
+func (f *fileSystem) collectUnlessLocked(n *node, l *locks.Lock) {
 	n.refreshMutex.Lock()
 	defer n.refreshMutex.Unlock()
 	var isLocked bool
 	f.runLocked(func() {
 		// A lock sets a size that has grown without the kernel's request.
 		mayHaveLargerSize := !n.shrunkAt.IsZero() || len(n.listInodes()) > 1
-		for _, other := range n.volume.locks {
-			_, isHeld := other.GetCondition()
-			isOtherFile := other.key.fileID == n.Entry.FileID && other.key.fileID != l.key.fileID
+		for other := range n.volume.locks.ListLocks() {
+			isOtherFile := other.Key.FileID == n.Entry.FileID && other.Key.FileID != l.Key.FileID
 			// The release of a shared lock collects nothing.
-			mayNeedSize := other.wasExclusive && mayHaveLargerSize || time.Since(n.shrunkAt) < tree.CacheTimeout
-			isLocked = isLocked || isHeld && isOtherFile && mayNeedSize && l.holder.isCaller(other.holder.opener)
+			mayNeedSize := other.IsExclusive() && mayHaveLargerSize || time.Since(n.shrunkAt) < tree.CacheTimeout
+			isLocked = isLocked || other.IsHeld() && isOtherFile && mayNeedSize && l.Holder.IsCaller(other.Holder.Opener)
 		}
 	})
 	if !isLocked {
@@ -189,7 +189,7 @@ func (f *fileSystem) collectUnlessLocked(n *node, l *ownedLock) {
 }
 
 // refreshLockedFile follows the acquisition of l through h. It refreshes each node through which the holder can read the file.
-func (f *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, l *ownedLock) error {
+func (f *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, l *locks.Lock) error {
 	for {
 		var before, after []*node
 		f.runLocked(func() { before = f.listLockedNodes(h.node, l) })
@@ -212,11 +212,11 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, h *fileHandle, l *ow
 
 // shareSave follows a close or an fsync of h. It shows the saved content to the other nodes that a lock of its writer covers.
 func (f *fileSystem) shareSave(ctx context.Context, h *fileHandle) {
-	lockHandles := map[*ownedLock]*fileHandle{}
+	lockHandles := map[*locks.Lock]*fileHandle{}
 	f.runLocked(func() {
-		for _, l := range h.locks {
-			if _, isHeld := l.GetCondition(); isHeld && h.hasWritten && l.key.fileID == h.node.Entry.FileID && l.handle != nil {
-				lockHandles[l] = l.handle
+		for _, l := range h.binding.ListBoundLocks() {
+			if l.IsHeld() && h.hasWritten && l.Key.FileID == h.node.Entry.FileID && l.Handle != nil {
+				lockHandles[l] = getLockHandle(l)
 			}
 		}
 	})
@@ -229,25 +229,25 @@ func (f *fileSystem) shareSave(ctx context.Context, h *fileHandle) {
 }
 
 // markUnrefreshed fails the holder's reads of each node of l that lacks current, until its next lock. The caller holds the mutex.
-func (f *fileSystem) markUnrefreshed(locking *fileHandle, l *ownedLock, current tree.Stamp) {
+func (f *fileSystem) markUnrefreshed(locking *fileHandle, l *locks.Lock, current tree.Stamp) {
 	for _, n := range f.listLockedNodes(locking.node, l) {
 		if n.Entry.Stamp == current {
 			continue
 		}
 		for _, h := range n.handles {
-			h.isUnrefreshed = h.isUnrefreshed || h == locking || l.holder.isCaller(h.opener)
+			h.isUnrefreshed = h.isUnrefreshed || h == locking || l.Holder.IsCaller(h.opener)
 		}
 		go f.invalidatePages(n)
 	}
 }
 
 // refreshLockedNodes is refreshLockedFile if saved is nil. Otherwise it refreshes only the unedited nodes that lack the save of that node.
-func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *ownedLock, saved *node) error {
-	var holder *lockHolder
+func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *locks.Lock, saved *node) error {
+	var holder *locks.Holder
 	var nodes []*node
 	paths, previousStamps := map[*node]string{}, map[*node]tree.Stamp{}
 	f.runLocked(func() {
-		holder, nodes = l.holder, slices.DeleteFunc(f.listLockedNodes(h.node, l), func(n *node) bool {
+		holder, nodes = l.Holder, slices.DeleteFunc(f.listLockedNodes(h.node, l), func(n *node) bool {
 			return saved != nil && (n.edit != nil || n.Entry.Stamp == saved.Entry.Stamp || saved.edit != nil)
 		})
 		for _, n := range nodes {
@@ -265,11 +265,11 @@ func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *o
 			entries[paths[n]] = current
 		}
 		if current.FileID == previousStamps[n].FileID && current.Stamp != previousStamps[n] {
-			if err := f.confirmOtherHolders(ctx, n, l.key.fileID); err != nil {
+			if err := f.confirmOtherHolders(ctx, n, l.Key.FileID); err != nil {
 				return err
 			}
 		}
-		isHeld := func(open *fileHandle) bool { return open == h || holder.isCaller(open.opener) }
+		isHeld := func(open *fileHandle) bool { return open == h || holder.IsCaller(open.opener) }
 		if err := f.refreshLockedNode(ctx, n, previousStamps[n], current, isHeld); err != nil {
 			return err
 		}
@@ -278,7 +278,7 @@ func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *o
 }
 
 // refreshLockedNode gives n the content current, which was read when n had previous, unless n has changes to an earlier one.
-// isHeld selects the handles of the lock's holder.
+// IsHeld selects the handles of the lock's holder.
 func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous tree.Stamp, current tree.Entry, isHeld func(*fileHandle) bool) error {
 	f.expireReplacedName(n, &current)
 	// A changed page of a mapping must become an edit of its own version, or it would overwrite a part of the current one.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -26,42 +27,9 @@ const releaseDelay = 50 * time.Millisecond
 
 var errNoLock = errors.New("no lock is available")
 
-// lockKey names the owner of a lock: a process for fcntl, and an open file description for flock.
-type lockKey struct {
-	fileID, owner uint64
-	isByteRange   bool
-	// isFormer marks the lock of an earlier mount of the same directory, whose owner is its lease.
-	isFormer bool
-}
-
 // makeLockKey needs the mutex.
-func makeLockKey(n *node, in *fuse.LkIn) lockKey {
-	return lockKey{fileID: n.Entry.FileID, owner: in.Owner, isByteRange: in.LkFlags&fuse.LK_FLOCK == 0}
-}
-
-// ownedLock is the lock of one owner on one file. fileSystem.mutex guards its fields.
-type ownedLock struct {
-	*engine.Lock
-	key lockKey
-	// requestedAt is the start of the first request.
-	requestedAt time.Time
-	// handle and holder are those of the last acquisition. A former lock has no handle.
-	handle *fileHandle
-	holder *lockHolder
-	isLost bool
-	// wasExclusive means that the owner has asked for an exclusive range.
-	wasExclusive bool
-	// useCount is the number of requests in progress.
-	useCount int
-	// isReleased is nil unless a release is in progress. It is closed at the end of the last one that has begun.
-	isReleased chan struct{}
-	// recordPath names the lock's record in the cache directory, once it has one. That has the condition with recordedSequence.
-	recordPath       string
-	recordedSequence uint64
-	// recordMutex is held while the record is written.
-	recordMutex sync.Mutex
-	// survivors are the processes that held a former lock when this mount started.
-	survivors []procfs.Process
+func makeLockKey(n *node, in *fuse.LkIn) locks.Key {
+	return locks.Key{FileID: n.Entry.FileID, Owner: in.Owner, IsByteRange: in.LkFlags&fuse.LK_FLOCK == 0}
 }
 
 func convertLockRange(lock *fuse.FileLock) history.LockRange {
@@ -69,38 +37,32 @@ func convertLockRange(lock *fuse.FileLock) history.LockRange {
 }
 
 // newLock returns a lock that holds nothing. The caller holds the mutex.
-func newLock(n *node, key lockKey, locker procfs.Process, onLost func()) *engine.Lock {
+func newLock(n *node, key locks.Key, locker procfs.Process, onLost func()) *engine.Lock {
 	v := n.volume
 	return v.Handle.NewLock(engine.LockOptions{
-		Allocation: v.Allocation, FileID: key.fileID, Path: n.GetPath(), ProcessID: uint32(locker.ID), IsByteRange: key.isByteRange,
+		Allocation: v.Allocation, FileID: key.FileID, Path: n.GetPath(), ProcessID: uint32(locker.ID), IsByteRange: key.IsByteRange,
 		Timeout: v.Timeout, OnLost: onLost,
 	})
 }
 
-// beginLockUse returns the lock of the request's owner, which is listed in its volume for as long as it holds a range.
-//
-// It waits for any release of that lock. An owner is the address of a kernel object, which the next open or process reuses
-// at once, so a release that is still saving files would otherwise remove the new owner's range.
-func (f *fileSystem) beginLockUse(ctx context.Context, n *node, in *fuse.LkIn) (l *ownedLock, _ error) {
+// getLockHandle returns that of the last request of l, which is no former lock. The caller holds the mutex.
+func getLockHandle(l *locks.Lock) *fileHandle { return l.Handle.(*fileHandle) }
+
+// beginLockUse returns the lock of the request's owner, once any release of it has ended.
+func (f *fileSystem) beginLockUse(ctx context.Context, n *node, in *fuse.LkIn) (l *locks.Lock, _ error) {
 	v, h := n.volume, f.getHandle(in.Fh)
-	holder := makeLockHolder(f.threads.findProcess(&in.InHeader), h.opener, in.LkFlags&fuse.LK_FLOCK != 0)
+	holder := locks.NewHolder(f.threads.findProcess(&in.InHeader), h.opener, in.LkFlags&fuse.LK_FLOCK != 0)
+	request := locks.Request{Handle: h, Holder: holder, IsExclusive: in.Lk.Typ == syscall.F_WRLCK}
+	request.NewLease = func(created *locks.Lock) locks.Lease {
+		return newLock(n, created.Key, holder.Locker, func() { f.fenceOwner(v, created) })
+	}
 	for {
-		var isReleased chan struct{}
+		var isReleased <-chan struct{}
 		f.runLocked(func() {
-			key := makeLockKey(n, in)
-			if l = v.locks[key]; l == nil {
-				created := &ownedLock{key: key, requestedAt: time.Now()}
-				created.Lock = newLock(n, key, holder.locker, func() { f.fenceOwner(v, created) })
-				l, v.locks[key] = created, created
-			}
-			if isReleased = l.isReleased; isReleased == nil {
-				holder.inode = n.GetInode()
-				l.handle, l.holder = h, holder
-				l.wasExclusive = l.wasExclusive || in.Lk.Typ == syscall.F_WRLCK
-				l.useCount++
-			}
+			request.Key, request.StartedAt, holder.Inode = makeLockKey(n, in), time.Now(), n.GetInode()
+			l, isReleased = v.locks.BeginRequest(&request)
 		})
-		if isReleased == nil {
+		if l != nil {
 			return l, nil
 		}
 		if !wait.ReceiveSignal(ctx, isReleased) {
@@ -109,17 +71,47 @@ func (f *fileSystem) beginLockUse(ctx context.Context, n *node, in *fuse.LkIn) (
 	}
 }
 
-func (f *fileSystem) endLockUse(v *volume, l *ownedLock) {
-	var recordPath string
+func (f *fileSystem) endLockUse(v *volume, l *locks.Lock) {
+	var hasEnded bool
 	f.runLocked(func() {
-		l.useCount--
-		if _, isHeld := l.GetCondition(); !isHeld && l.useCount == 0 {
-			delete(v.locks, l.key)
+		if hasEnded = v.locks.EndUse(l); hasEnded {
 			v.bases.RecordUnlock(l)
-			recordPath = l.takeRecordPath()
 		}
 	})
-	f.removeLockRecord(recordPath)
+	if hasEnded {
+		f.lockRecords.RemoveLockRecord(l)
+	}
+}
+
+// recordLock follows each grant of l. It ends the former locks of the same file that l replaces for their holder.
+func (f *fileSystem) recordLock(v *volume, l *locks.Lock) error {
+	var holder *locks.Holder
+	f.runLocked(func() {
+		v.locks.RecordGrant()
+		if holder = l.Holder; l.IsExclusive() {
+			v.bases.RecordExclusiveLock(l, holder.Locker)
+		}
+	})
+	f.removeFormerLocks(v, func(former *locks.Lock) bool { return former.IsReplacedBy(l.Key, holder) })
+	if err := f.lockRecords.WriteLockRecord(v.Allocation, l, holder); err != nil {
+		return fmt.Errorf("%w: record the lock in the cache directory: %w", errNoLock, err)
+	}
+	return nil
+}
+
+// removeFormerLocks calls isEnded without the mutex.
+func (f *fileSystem) removeFormerLocks(v *volume, isEnded func(*locks.Lock) bool) {
+	if !f.lockRecords.HasFormerLocks() {
+		return
+	}
+	var listed []*locks.Lock
+	f.runLocked(func() { listed = slices.Collect(v.locks.ListLocks()) })
+	for _, l := range listed {
+		if l.IsFormer() && isEnded(l) {
+			f.runLocked(func() { v.locks.EndLock(l) })
+			f.lockRecords.RemoveLockRecord(l)
+		}
+	}
 }
 
 // GetLk reports no process ID, because the holder may be on another machine.
@@ -128,10 +120,11 @@ func (f *fileSystem) GetLk(interrupted <-chan struct{}, in *fuse.LkIn, out *fuse
 		if out.Lk.Typ = syscall.F_UNLCK; n.volume.IsSnapshot() {
 			return nil
 		}
-		var l *engine.Lock
+		var l locks.Lease
 		f.runLocked(func() {
-			if key := makeLockKey(n, in); n.volume.locks[key] != nil {
-				l = n.volume.locks[key].Lock
+			key := makeLockKey(n, in)
+			if own := n.volume.locks.FindLock(key); own != nil {
+				l = own
 			} else {
 				l = newLock(n, key, procfs.Process{}, nil)
 			}
@@ -165,7 +158,7 @@ func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait
 			return checkSnapshotLock(in)
 		}
 		requested, isByteRange := convertLockRange(&in.Lk), in.LkFlags&fuse.LK_FLOCK == 0
-		isOwned := func(l *ownedLock) bool { return l.key.owner == in.Owner && l.key.isByteRange == isByteRange }
+		isOwned := func(l *locks.Lock) bool { return l.Key.Owner == in.Owner && l.Key.IsByteRange == isByteRange }
 		if in.Lk.Typ != syscall.F_WRLCK {
 			f.collectMappedWrites(n, in)
 		}
@@ -203,7 +196,7 @@ func (f *fileSystem) acquireRange(ctx context.Context, n *node, in *fuse.LkIn, m
 	defer f.endLockUse(n.volume, l)
 	requested := convertLockRange(&in.Lk)
 	// The request may turn an exclusive range into a shared one.
-	if _, isHeld := l.GetCondition(); isHeld && !requested.IsExclusive {
+	if l.IsHeld() && !requested.IsExclusive {
 		if err := f.saveLockedFiles(ctx, n, l, func(*node) {}); err != nil {
 			return err
 		}
@@ -242,36 +235,25 @@ func (f *fileSystem) swapFlockType(in *fuse.LkIn) (previous uint32) {
 
 // releaseLocks removes released from each selected lock on the file of n, after the saves of its holder.
 // If ctx ends first, it continues, because nothing else would release the lock of a killed process.
-func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history.LockRange, isSelected func(*ownedLock) bool) error {
-	// It has the end of each lock's previous release, or nil.
-	previousReleases, isReleased := map[*ownedLock]chan struct{}{}, make(chan struct{})
+func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history.LockRange, isSelected func(*locks.Lock) bool) error {
+	var releases []*locks.Release
 	f.runLocked(func() {
-		for _, l := range n.volume.locks {
+		releases = n.volume.locks.BeginReleases(func(l *locks.Lock) bool {
 			// A node that has become a conflict copy has another ID.
-			if l.handle != nil && (l.key.fileID == n.Entry.FileID || l.handle.node == n) && isSelected(l) {
-				l.useCount++
-				previousReleases[l], l.isReleased = l.isReleased, isReleased
-			}
-		}
+			return (l.Key.FileID == n.Entry.FileID || getLockHandle(l).node == n) && isSelected(l)
+		})
 	})
-	if len(previousReleases) == 0 {
+	if len(releases) == 0 {
 		return nil
 	}
 	return runInBackground(ctx, func() (err error) {
-		defer close(isReleased)
-		for l, previous := range previousReleases {
-			if previous != nil {
-				<-previous
-			}
-			if _, isHeld := l.GetCondition(); isHeld {
+		for _, release := range releases {
+			l := release.Lock
+			if release.WaitForTurn(); l.IsHeld() {
 				saveErr := f.saveLockedFiles(f.lifetime, n, l, func(unsaved *node) { f.fenceEdit(unsaved, l) })
 				err = cmp.Or(err, l.ReleaseRange(f.lifetime, released.First, released.Last), saveErr)
 			}
-			f.runLocked(func() {
-				if l.isReleased == isReleased {
-					l.isReleased = nil
-				}
-			})
+			f.runLocked(release.EndRelease)
 			f.endLockUse(n.volume, l)
 		}
 		return err
@@ -280,9 +262,9 @@ func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history
 
 // findEarlierConflict returns errConflict if a save has put the writes of the holder of l to n into a conflict copy.
 // That may have been the unlock of another process, which shares the edit. The caller holds the mutex.
-func (l *ownedLock) findEarlierConflict(n *node) error {
-	isRefused := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.mayHaveRefusedWrites() && l.holder.isCaller(h.opener) })
-	if isRefused && l.wasExclusive {
+func (n *node) findEarlierConflict(l *locks.Lock) error {
+	isRefused := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.mayHaveRefusedWrites() && l.Holder.IsCaller(h.opener) })
+	if isRefused && l.IsExclusive() {
 		return errConflict
 	}
 	return nil
@@ -290,17 +272,17 @@ func (l *ownedLock) findEarlierConflict(n *node) error {
 
 // saveLockedFiles precedes the end or the downgrade of l, whose next holder must see what this one has written.
 // It saves the other files first, because a journal must not be older than its database. It calls onFailure for each failed save.
-func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock, onFailure func(*node)) error {
+func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *locks.Lock, onFailure func(*node)) error {
 	f.collectGuardedMappings(n, l)
 	err := f.waitForLateSavesOfLock(ctx, n, l)
 	var others, locked []*node
 	f.runLocked(func() {
 		for _, h := range f.fileHandles {
-			if e := h.node.edit; e != nil && e.savingLocks[l] && l.mayGuard(h.node) && !h.node.IsUnlinked && !slices.Contains(others, h.node) {
+			if e := h.node.edit; e != nil && e.fence.IsBegunUnder(l) && h.node.isGuardedBy(l) && !h.node.IsUnlinked && !slices.Contains(others, h.node) {
 				others = append(others, h.node)
 			}
 		}
-		locked = slices.DeleteFunc(f.listLockedNodes(n, l), l.isOnlyReaderOf)
+		locked = slices.DeleteFunc(f.listLockedNodes(n, l), func(other *node) bool { return other.isOnlyReadUnder(l) })
 	})
 	others = slices.DeleteFunc(others, func(other *node) bool { return slices.Contains(locked, other) })
 	var hasFailedJournal bool
@@ -315,7 +297,7 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 		}
 		saveErr := omitLostAppends(f.saveFile(ctx, saved, nil, nil))
 		if saveErr == nil && slices.Contains(locked, saved) {
-			f.runLocked(func() { saveErr = l.findEarlierConflict(saved) })
+			f.runLocked(func() { saveErr = saved.findEarlierConflict(l) })
 		}
 		if saveErr != nil {
 			hasFailedJournal = hasFailedJournal || !errors.Is(saveErr, errConflict) && !slices.Contains(locked, saved)
@@ -332,17 +314,17 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *ownedLock,
 var wholeFile = history.LockRange{Last: engine.LastLockedByte}
 
 // listOwnLocks omits the former locks.
-func (f *fileSystem) listOwnLocks() (locks []*ownedLock) {
+func (f *fileSystem) listOwnLocks() (own []*locks.Lock) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, v := range f.volumes {
-		for _, l := range v.locks {
-			if !l.key.isFormer {
-				locks = append(locks, l)
+		for l := range v.locks.ListLocks() {
+			if !l.IsFormer() {
+				own = append(own, l)
 			}
 		}
 	}
-	return locks
+	return own
 }
 
 // releaseAllLocks follows an unmount that has found all files closed, and spares other mounts the wait for the expiry.
@@ -352,11 +334,48 @@ func (f *fileSystem) releaseAllLocks() {
 	var releases sync.WaitGroup
 	defer releases.Wait()
 	for _, l := range f.listOwnLocks() {
-		var recordPath string
-		f.runLocked(func() { recordPath = l.takeRecordPath() })
 		releases.Go(func() {
 			_ = l.ReleaseRange(ctx, wholeFile.First, wholeFile.Last) // After a failure it expires.
-			f.removeLockRecord(recordPath)
+			f.lockRecords.RemoveLockRecord(l)
 		})
 	}
+}
+
+// getChangeKind also applies to mapped writes that the kernel has not sent yet. The caller holds the mutex.
+func (n *node) getChangeKind() locks.ChangeKind {
+	switch e := n.edit; {
+	case e != nil && e.isAppend:
+		return locks.AppendChange
+	case n.Entry.Size == 0 || e != nil && e.isShortened:
+		return locks.RewriteChange
+	default:
+		return locks.UpdateChange
+	}
+}
+
+// isGuardedBy reports whether the next holder of l may depend on the changes of n. The caller holds the mutex.
+func (n *node) isGuardedBy(l *locks.Lock) bool {
+	return locks.IsGuardedPath(getLockHandle(l).node.GetPath(), n.GetPath(), n.getChangeKind())
+}
+
+// isOnlyReadUnder reports whether l is a shared lock whose holder has no part in the edit of n. Its release must not publish
+// another program's unfinished save. The caller holds the mutex.
+func (n *node) isOnlyReadUnder(l *locks.Lock) bool {
+	e := n.edit
+	return e != nil && !l.IsExclusive() && !e.isAppend && !e.fence.IsFencedBy(l) && !l.Holder.IsCaller(e.saver) && !e.writers[l.Holder.Locker.ID]
+}
+
+// listLockedFileIDs returns the files on which the opener of h holds a lock. The caller holds the mutex.
+func (h *fileHandle) listLockedFileIDs() []uint64 {
+	return h.node.volume.locks.ListLockedFileIDs(h.opener)
+}
+
+// hasReadLock reports whether the opener of h has only a shared lock on its file. The caller holds the mutex.
+func (h *fileHandle) hasReadLock() bool {
+	return h.node.volume.locks.HasSharedLock(h.node.Entry.FileID, h.opener)
+}
+
+// hasWriteLock reports whether the opener of h holds an exclusive lock on its file. The caller holds the mutex.
+func (h *fileHandle) hasWriteLock() bool {
+	return h.node.volume.locks.HasExclusiveLock(h.node.Entry.FileID, h.opener)
 }

@@ -17,16 +17,6 @@ func (h *fileHandle) listMappableHandles() []*fileHandle {
 	})
 }
 
-// hasWriteLock reports whether the opener of h holds an exclusive lock on its file. The caller holds the mutex.
-func (h *fileHandle) hasWriteLock() bool {
-	for _, l := range h.node.volume.locks {
-		if _, isHeld := l.GetCondition(); isHeld && l.key.fileID == h.node.Entry.FileID && l.wasExclusive && l.holder.isCaller(h.opener) {
-			return true
-		}
-	}
-	return false
-}
-
 // mayHaveRefusedWrites reports whether the conflict copy that the node of h has become may have its writes. The caller holds the mutex.
 func (h *fileHandle) mayHaveRefusedWrites() bool {
 	return (h.hasWritten || h.mayHaveWrittenPages) && errors.Is(h.node.failure, errConflict)

@@ -15,6 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/bases"
+	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
@@ -56,7 +57,7 @@ type fileHandle struct {
 	hasDirectReads bool
 	// hasDirectWrites means that writes bypass the kernel's pages. It never changes after the open.
 	hasDirectWrites bool
-	handleLocks
+	binding         locks.Binding
 }
 
 func (f *fileSystem) getHandle(id uint64) *fileHandle {
@@ -261,8 +262,8 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	id, h, hasLock := in.Fh, f.getHandle(in.Fh), false
 	f.runLocked(func() {
-		for _, l := range h.node.volume.locks {
-			hasLock = hasLock || l.handle == h
+		for l := range h.node.volume.locks.ListLocks() {
+			hasLock = hasLock || l.Handle == h
 		}
 		// The kernel may forget the inode once it has the reply.
 		if hasLock {
@@ -284,7 +285,7 @@ func (f *fileSystem) releaseHandle(id uint64) {
 	h := f.getHandle(id)
 	n := f.getHandleNode(h)
 	defer f.runLocked(func() { delete(n.volume.lateSaves, h) })
-	if err := f.releaseLocks(f.lifetime, n, wholeFile, func(l *ownedLock) bool { return l.handle == h }); err != nil {
+	if err := f.releaseLocks(f.lifetime, n, wholeFile, func(l *locks.Lock) bool { return l.Handle == h }); err != nil {
 		f.config.Logger.Warn("release of a lock failed", "path", f.describeNode(n), "error", err)
 	}
 	var isAbandoned bool

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
@@ -27,7 +28,7 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 			f.recordClose(h)
 			f.shareSave(ctx, h)
 		}
-		isOwned := func(l *ownedLock) bool { return l.key.isByteRange && l.key.owner == in.LockOwner }
+		isOwned := func(l *locks.Lock) bool { return l.Key.IsByteRange && l.Key.Owner == in.LockOwner }
 		return cmp.Or(saveErr, f.releaseLocks(ctx, f.getHandleNode(h), wholeFile, isOwned))
 	})
 }

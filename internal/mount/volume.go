@@ -15,6 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/bases"
+	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -28,11 +29,9 @@ type volume struct {
 	// fileSystem.mutex guards the fields below.
 	bases *bases.Table
 	quota quotaEstimate
-	locks map[lockKey]*ownedLock
+	locks locks.Table
 	// flockedIDs has the files on which flock was called.
 	flockedIDs map[uint64]bool
-	// grantCount is the number of lock requests that the members have granted.
-	grantCount uint64
 	// lateSaves has each closed handle whose release may save a file, with the time until which that release is expected.
 	lateSaves map[*fileHandle]time.Time
 	// uncertainSaves maps a path to its last save with an unknown outcome.
@@ -50,7 +49,7 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 	if f.config.Snapshot != "" {
 		return f.openSnapshot(ctx, v, f.config.Snapshot)
 	}
-	f.lockRecords.addFormerLocks(v)
+	f.lockRecords.AddFormerLocks(&v.locks, v.Allocation, func(held history.Condition) locks.Lease { return v.Handle.RestoreLock(held) })
 	var isWritable bool
 	f.runLocked(func() {
 		if known := f.volumes[allocation.ID]; known != nil {
@@ -74,8 +73,8 @@ func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, i
 	}
 	return &volume{
 		Volume: f.tree.NewVolume(store, f.config.Prefix, inodeMask), bases: bases.NewTable(f.threads.FindLineage),
-		locks: map[lockKey]*ownedLock{}, flockedIDs: map[uint64]bool{},
-		lateSaves: map[*fileHandle]time.Time{}, uncertainSaves: map[string]*uncertainSave{},
+		flockedIDs: map[uint64]bool{},
+		lateSaves:  map[*fileHandle]time.Time{}, uncertainSaves: map[string]*uncertainSave{},
 	}
 }
 
