@@ -31,11 +31,7 @@ var errLostAppends = errors.New("earlier appends to the open file have an unknow
 
 // appendState is the part of an edit that only writes with O_APPEND use.
 type appendState struct {
-	// isAppend means that the edit only adds to the end of the stored file, so it applies to any version of it.
-	isAppend bool
-	// isRefusedAppend means that the edit was an append to a file that has lost its name. It never replaces the next file of that name.
-	isRefusedAppend bool
-	appendTimer     *time.Timer
+	appendTimer *time.Timer
 	// split is nil unless the last write may be only a part of its system call.
 	split *splitWrite
 	// ticket is nil except during commitAppend.
@@ -107,19 +103,19 @@ func (f *fileSystem) locateWrite(n *node, e *edit, in *fuse.WriteIn, isAppend bo
 			isUnlikely: isUnlikely,
 		}
 	}
-	if int64(in.Offset) != e.size {
+	if int64(in.Offset) != e.Size {
 		// A later invalidation could make the kernel discard the size that the holder asks for next. A cached write cannot wait for one.
 		if f.runLocked(func() { needsInvalidation = h.hasDirectWrites && h.hasWriteLock() }); !needsInvalidation {
 			go f.invalidatePages(n)
 		}
 	}
-	return e.size, needsInvalidation
+	return e.Size, needsInvalidation
 }
 
 // findSplitWrite returns nil if the edit of n certainly ends with a whole write, or is no append.
 // h and writer are those of saveFile. The caller holds the lock of n.
 func (f *fileSystem) findSplitWrite(n *node, h *fileHandle, writer *procfs.Process) *splitWrite {
-	if n.edit == nil || !n.edit.isAppend || n.edit.split == nil {
+	if n.edit == nil || !n.edit.IsOnlyAppend() || n.edit.split == nil {
 		return nil
 	}
 	split := n.edit.split
@@ -173,7 +169,7 @@ func (f *fileSystem) publishAppends(n *node, e *edit) {
 		return
 	}
 	defer n.releaseLock()
-	if n.edit == e && f.saveEdit(n) != nil && n.edit == e && e.writeFailure == nil {
+	if n.edit == e && f.saveEdit(n) != nil && n.edit == e && e.WriteFailure == nil {
 		e.appendTimer.Reset(f.config.Timeout)
 	}
 }
@@ -183,7 +179,7 @@ func (f *fileSystem) publishAppends(n *node, e *edit) {
 func (f *fileSystem) publishReadAppends(ctx context.Context, n *node, end int64) error {
 	var isNeeded bool
 	isRead := func() {
-		isNeeded = n.edit != nil && n.edit.isAppend && min(end, n.edit.size) > n.Entry.Size && !n.IsUnlinked
+		isNeeded = n.edit != nil && n.edit.IsOnlyAppend() && min(end, n.edit.Size) > n.Entry.Size && !n.IsUnlinked
 	}
 	if f.runLocked(isRead); !isNeeded {
 		return nil
@@ -194,7 +190,7 @@ func (f *fileSystem) publishReadAppends(ctx context.Context, n *node, end int64)
 	// The remainder of a cached write may be waiting for a page of this read, so the read cannot wait for it.
 	// An unlikely one is no reason to give the reader bytes that may yet move.
 	split := f.findSplitWrite(n, nil, nil)
-	if f.runLocked(isRead); !isNeeded || n.edit.hasFailed || split != nil && !split.isUnlikely {
+	if f.runLocked(isRead); !isNeeded || n.edit.HasFailed || split != nil && !split.isUnlikely {
 		n.releaseLock()
 		return nil
 	}
@@ -210,7 +206,7 @@ func (f *fileSystem) commitAppend(ctx context.Context, n *node) error {
 	v, e := n.volume, n.edit
 	file := engine.LockOptions{Allocation: v.Allocation, Timeout: v.Timeout}
 	f.runLocked(func() { file.FileID, file.Path = n.Entry.FileID, n.GetPath() })
-	err := v.Handle.RepeatAppend(ctx, file, func(ticket *engine.AppendTicket) error {
+	return v.Handle.RepeatAppend(ctx, file, func(ticket *engine.AppendTicket) error {
 		e.ticket = ticket
 		defer func() { e.ticket = nil }()
 		err := f.commitDraft(ctx, n, replaceBase)
@@ -219,8 +215,6 @@ func (f *fileSystem) commitAppend(ctx context.Context, n *node) error {
 		}
 		return err
 	}, func() (bool, error) { return f.rebaseAppend(ctx, n) })
-	e.isRefusedAppend = errors.Is(err, engine.ErrConditionFailed)
-	return err
 }
 
 // rebaseAppend moves the edit of n to the end of its file's current version. It returns engine.ErrConditionFailed if the name has another.
@@ -246,7 +240,7 @@ func (f *fileSystem) rebaseAppend(ctx context.Context, n *node) (hasChanged bool
 
 // dropUncertainAppends follows a failed save, because a repetition could add the same bytes again. The caller holds the lock of n.
 func (f *fileSystem) dropUncertainAppends(n *node, saveErr error) {
-	if !n.edit.isAppend || !errors.Is(saveErr, engine.ErrOutcomeUnknown) {
+	if !n.edit.IsOnlyAppend() || !errors.Is(saveErr, engine.ErrOutcomeUnknown) {
 		return
 	}
 	f.dropEdit(n)

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
@@ -33,36 +33,6 @@ const (
 // defaultPermissions apply to files that were stored without a mode.
 var defaultPermissions = map[fs.FileMode]fs.FileMode{0: 0o644, fs.ModeDir: 0o755, fs.ModeSymlink: 0o777}
 
-// attributeChanges maps each changed key to its value, or to nil if it is removed.
-type attributeChanges map[string]*string
-
-// applyTo does not modify attributes.
-func (c attributeChanges) applyTo(attributes map[string]string) map[string]string {
-	if len(c) == 0 {
-		return attributes
-	}
-	changed := make(map[string]string, len(attributes)+len(c))
-	maps.Copy(changed, attributes)
-	for key, value := range c {
-		if value == nil {
-			delete(changed, key)
-		} else {
-			changed[key] = *value
-		}
-	}
-	return changed
-}
-
-func (c attributeChanges) makeChange(path string) history.Change {
-	change := history.Change{Kind: history.ChangeSetAttributes, Path: path, Attributes: engine.EncodeAttributes(c.applyTo(nil))}
-	for _, key := range slices.Sorted(maps.Keys(c)) {
-		if c[key] == nil {
-			change.RemovedAttributes = append(change.RemovedAttributes, key)
-		}
-	}
-	return change
-}
-
 func getUnixType(fileType fs.FileMode) uint32 {
 	switch fileType {
 	case fs.ModeDir:
@@ -78,7 +48,7 @@ func (n *node) getSize() int64 {
 	if n.edit == nil {
 		return n.Entry.Size
 	}
-	return n.edit.size
+	return n.edit.Size
 }
 
 // getAttributes includes the unsaved changes, apart from the modification time.
@@ -86,7 +56,7 @@ func (n *node) getAttributes() map[string]string {
 	if n.edit == nil {
 		return n.Entry.Attributes
 	}
-	return n.edit.attributes.applyTo(n.Entry.Attributes)
+	return n.edit.Attributes.ApplyTo(n.Entry.Attributes)
 }
 
 func (n *node) getMetadata() posixattr.Metadata {
@@ -95,7 +65,7 @@ func (n *node) getMetadata() posixattr.Metadata {
 		metadata.Mode = n.FileType | defaultPermissions[n.FileType]
 	}
 	if n.edit != nil {
-		metadata.ModTime = n.edit.modTime
+		metadata.ModTime = n.edit.ModTime
 	} else if metadata.ModTime.IsZero() {
 		metadata.ModTime = n.Entry.ContentTime
 	}
@@ -174,7 +144,7 @@ func (f *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, ou
 		if (hasUser && userID != f.owner.Uid && userID != in.Caller.Uid) || (hasGroup && groupID != f.owner.Gid && groupID != in.Caller.Gid) {
 			return syscall.EPERM
 		}
-		changes := attributeChanges{}
+		changes := edits.AttributeChanges{}
 		if size, hasSize := in.GetSize(); hasSize {
 			if err := f.truncateFile(ctx, in, int64(size)); err != nil {
 				return err
@@ -197,7 +167,7 @@ func (f *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, ou
 }
 
 // changeAttributes commits changes at once, unless the file has unsaved content. They are then part of its save.
-func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse.InHeader, changes attributeChanges) error {
+func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse.InHeader, changes edits.AttributeChanges) error {
 	if err := n.volume.checkWriteGrant(ctx); err != nil {
 		return err
 	}
@@ -225,7 +195,7 @@ func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse
 }
 
 // commitAttributes stores changes. With isConditional, n then has all attributes of the new version, which spares a save one read.
-func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attributeChanges, isConditional bool) error {
+func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes edits.AttributeChanges, isConditional bool) error {
 	build := func(m *engine.Mutation) {
 		if n.Entry.IsStored() {
 			if isConditional {
@@ -233,20 +203,20 @@ func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attr
 			} else {
 				m.AddCondition(tree.Stamp{FileID: n.Entry.FileID}.MakeCondition(n.GetPath()))
 			}
-			m.AddChange(changes.makeChange(n.GetPath()))
+			m.AddChange(changes.MakeChange(n.GetPath()))
 		} else {
 			if n.Entry.IsRemoved {
 				// The change of its attributes must not restore a directory.
 				m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: n.GetPath()})
 			}
-			n.AddMarker(m, changes.applyTo(nil))
+			n.AddMarker(m, changes.ApplyTo(nil))
 		}
 	}
 	apply := func(result *history.Result) {
 		if result.ContentVersion != 0 {
 			n.Entry.ApplyContentResult(result)
 		}
-		n.Entry.Attributes = changes.applyTo(n.Entry.Attributes)
+		n.Entry.Attributes = changes.ApplyTo(n.Entry.Attributes)
 		contentKnownAt := n.Entry.Version
 		if n.Entry.ApplyResult(result); isConditional {
 			n.Entry.FileVersion = result.Version
@@ -262,19 +232,19 @@ func (f *fileSystem) commitAttributes(ctx context.Context, n *node, changes attr
 }
 
 // changeAttributesLocally returns false if changes need a commit of their own. The caller holds both locks.
-func (n *node) changeAttributesLocally(sender procfs.Process, changes attributeChanges) bool {
+func (n *node) changeAttributesLocally(sender procfs.Process, changes edits.AttributeChanges) bool {
 	switch e := n.edit; {
 	case e != nil:
-		maps.Copy(e.attributes, changes)
+		maps.Copy(e.Attributes, changes)
 		if modTime := changes[posixattr.ModTimeKey]; modTime != nil {
-			e.modTime = posixattr.ParseTime(*modTime)
+			e.ModTime = posixattr.ParseTime(*modTime)
 		}
 		// This makes touch wait for the creation of its file.
 		if n.IsUnpublished() {
-			e.writers[sender.ID] = true
+			e.Writers[sender.ID] = true
 		}
 	case n.IsUnlinked || n.IsUnpublished() || n.GetPath() == "":
-		n.Entry.Attributes = changes.applyTo(n.Entry.Attributes)
+		n.Entry.Attributes = changes.ApplyTo(n.Entry.Attributes)
 	default:
 		return false
 	}
@@ -307,7 +277,7 @@ func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, 
 			totalBytes = state.GetUsedBytes() + unlimitedBytes
 		}
 		freeBytes := totalBytes - state.GetUsedBytes()
-		if quotaBytes, usedBytes := getTotalQuota(state); quotaBytes != 0 {
+		if quotaBytes, usedBytes := edits.GetTotalQuota(state); quotaBytes != 0 {
 			totalBytes, freeBytes = min(totalBytes, quotaBytes), min(freeBytes, quotaBytes-usedBytes)
 		}
 		freeBlocks := uint64(max(freeBytes, 0)) / statfsBlockSize

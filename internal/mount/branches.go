@@ -108,7 +108,7 @@ func (n *node) hasOtherAppender(opener procfs.Process) bool {
 // They would share its edit, and follow the node into the conflict copy. The caller holds both locks.
 func (h *fileHandle) wouldDivertAppends() bool {
 	n := h.node
-	hasOnlyOthersAppends := n.edit == nil || n.edit.isAppend && h.changedEdit != n.edit
+	hasOnlyOthersAppends := n.edit == nil || n.edit.IsOnlyAppend() && h.changedEdit != n.edit
 	return n.canBranch() && h.hasDirectWrites && n.hasOtherAppender(h.opener) && hasOnlyOthersAppends &&
 		h.base != n.Entry.Stamp && n.volume.bases.FindOwnBase(n.GetPath(), h.opener) != n.Entry.Stamp
 }
@@ -141,7 +141,7 @@ func (f *fileSystem) removeUnusedBranch(n *node) {
 func (h *fileHandle) takeEmptyEdit() {
 	e := h.node.edit
 	if e.owner != nil && e.owner.opener.UserID != h.opener.UserID {
-		clear(e.writers)
+		clear(e.Writers)
 	}
 	for _, other := range h.node.handles {
 		if other.opener.UserID != h.opener.UserID && other.changedEdit == e {

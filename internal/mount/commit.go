@@ -12,6 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -40,24 +41,24 @@ func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	if err := f.adoptUncertainSave(ctx, n); err != nil {
 		return err
 	}
-	if e.isPartial {
+	if e.IsPartial() {
 		return f.commitConflictCopy(ctx, n)
 	}
-	if f.runLocked(n.applyOwnerBase); !e.isOutdated || e.size == 0 && n.Entry.Size == 0 {
+	if f.runLocked(n.applyOwnerBase); !e.IsOutdated() || e.Size == 0 && n.Entry.Size == 0 {
 		commit := f.commitIfUnchanged
-		if e.isAppend && e.size > 0 {
+		if e.IsOnlyAppend() && e.Size > 0 {
 			commit = f.commitAppend
 		}
 		if err := commit(ctx, n); !errors.Is(err, engine.ErrConditionFailed) {
 			return err
 		}
 	}
-	f.runLocked(func() { e.shared, e.isAppend, e.isOutdated = sharedContent{}, false, true })
+	f.runLocked(e.RecordConflict)
 	state, err := n.volume.ReadState(ctx)
 	if err != nil {
 		return err
 	}
-	if state.Settings.LastWriterWins && !e.isRefusedAppend && !e.isOnlyCreation {
+	if state.Settings.LastWriterWins && e.MayWinAsLastWriter() {
 		for _, replaced := range []replacement{replaceAnyVersion, replaceAnyFile} {
 			if err := f.commitDraft(ctx, n, replaced); !errors.Is(err, engine.ErrConditionFailed) {
 				return err
@@ -76,10 +77,10 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		switch {
 		case !errors.Is(err, engine.ErrConditionFailed):
 			return err
-		case e.shared.source != nil && !tree.HasOtherAttributes(err):
-			f.runLocked(func() { e.shared = sharedContent{} })
+		case e.Shared.Source != nil && !tree.HasOtherAttributes(err):
+			f.runLocked(func() { e.Shared = edits.SharedContent{} })
 			continue
-		case e.size > 0 && !tree.HasOtherAttributes(err) && !tree.IsNameTaken(err):
+		case e.Size > 0 && !tree.HasOtherAttributes(err) && !tree.IsNameTaken(err):
 			return err
 		case attemptCount > 1 && time.Now().After(deadline):
 			return fmt.Errorf("%w: other changes preceded each of %d attempts", engine.ErrUnavailable, attemptCount)
@@ -91,7 +92,7 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 			return readErr
 		}
 		isRegular := current.IsStored() && current.FileType.IsRegular()
-		if e.isOnlyCreation && isRegular && current.Size == 0 && len(e.attributes) > 0 {
+		if e.IsOnlyCreation() && isRegular && current.Size == 0 && len(e.Attributes) > 0 {
 			if err := f.commitEditAttributes(ctx, n, &current); errors.Is(err, engine.ErrConditionFailed) {
 				continue
 			} else if err != nil {
@@ -104,17 +105,17 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 			case current.Stamp == n.Entry.Stamp:
 				n.UpdateEntry(&current)
 				err = nil
-			case e.isAppend && current.FileID == n.Entry.FileID:
+			case e.IsOnlyAppend() && current.FileID == n.Entry.FileID:
 				n.adoptVersion(&current)
 				err = nil
-			case e.size == 0 && current.Size == 0 && isRegular:
+			case e.Size == 0 && current.Size == 0 && isRegular:
 				// Two empty files are equal, so programs may create or truncate a lock file concurrently.
 				// A second creation stores nothing, because a new version would outdate the base of the lock's holder.
-				isRedundant = n.IsUnpublished() && len(e.attributes) == 0
+				isRedundant = n.IsUnpublished() && len(e.Attributes) == 0
 				if n.Entry, err = current, nil; isRedundant {
 					f.endSavedEdit(n, &current)
 				}
-			case e.isOnlyCreation && isRegular && len(e.attributes) == 0 && len(n.handles) == 0:
+			case e.IsOnlyCreation() && isRegular && len(e.Attributes) == 0 && len(n.handles) == 0:
 				// No descriptor can write to the file or report the conflict, and a conflict copy would preserve nothing.
 				isRedundant, n.edit, err = true, nil, nil
 				n.DetachFromParent()
@@ -128,8 +129,8 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		}
 		go f.invalidatePages(n)
 		if isRedundant {
-			f.removeUnsavedContent(e)
-			e.draft.Discard()
+			e.RemoveKeptContent(f.config.Logger)
+			e.Draft.Discard()
 			return nil
 		}
 	}
@@ -140,17 +141,17 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 func (f *fileSystem) commitEditAttributes(ctx context.Context, n *node, stored *tree.Entry) error {
 	return f.commitOperation(ctx, n.volume, tree.SharedWeight, func(m *engine.Mutation) {
 		m.AddCondition(tree.Stamp{FileID: stored.FileID}.MakeCondition(n.GetPath()))
-		m.AddChange(n.edit.attributes.makeChange(n.GetPath()))
+		m.AddChange(n.edit.Attributes.MakeChange(n.GetPath()))
 	}, func(result *history.Result) {
-		stored.Attributes, stored.AttributeVersion = n.edit.attributes.applyTo(stored.Attributes), result.Version
-		clear(n.edit.attributes)
+		stored.Attributes, stored.AttributeVersion = n.edit.Attributes.ApplyTo(stored.Attributes), result.Version
+		clear(n.edit.Attributes)
 	})
 }
 
 // commitDraft makes one attempt to store the edit of n, and ends the edit if it succeeds.
 func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacement) error {
 	e := n.edit
-	prepared, err := e.draft.Prepare(ctx, e.shared.version)
+	prepared, err := e.Draft.Prepare(ctx, e.Shared.Version)
 	if err != nil {
 		return err
 	}
@@ -168,13 +169,13 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 		err = f.commitOperation(ctx, n.volume, tree.SharedWeight, build, apply)
 	}
 	if errors.Is(err, engine.ErrOutcomeUnknown) {
-		f.runLocked(func() { n.recordUncertainSave(prepared) })
+		f.runLocked(func() { n.volume.uncertainSaves.AddWrite(n.GetPath(), e.Edit, n.Entry.Stamp, prepared) })
 	}
 	if err != nil {
 		return err
 	}
-	e.draft.Finish(prepared)
-	f.removeUnsavedContent(e)
+	e.Draft.Finish(prepared)
+	e.RemoveKeptContent(f.config.Logger)
 	if memorySize > maxSavedMemoryBytes {
 		go func() { _ = f.refreshNode(ctx, n, false) }() // The next save repeats a read that fails.
 	}
@@ -184,7 +185,7 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replaced replacem
 // addSave adds the save of the edit of n to m. The caller holds both locks.
 func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced replacement) {
 	e, path := n.edit, n.GetPath()
-	change := history.Change{Path: path, Source: path, FileID: n.Entry.FileID, IsAppend: e.isAppend}
+	change := history.Change{Path: path, Source: path, FileID: n.Entry.FileID, IsAppend: e.IsOnlyAppend()}
 	switch {
 	case replaced == replaceAnyVersion:
 		m.AddCondition(tree.Stamp{FileID: n.Entry.FileID}.MakeCondition(path))
@@ -197,11 +198,11 @@ func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replaced 
 	default:
 		tree.RequireAbsentName(m, path)
 	}
-	if source := e.shared.source; source != nil && prepared.SharesContent {
+	if source := e.Shared.Source; source != nil && prepared.SharesContent {
 		change.Source = source.GetPath()
-		m.AddCondition(e.shared.sourceStamp.MakeCondition(change.Source))
+		m.AddCondition(e.Shared.SourceStamp.MakeCondition(change.Source))
 	}
-	prepared.AddTo(m, change, posixattr.Metadata{ModTime: e.modTime}.EncodeForNewContent(path, n.getAttributes()))
+	prepared.AddTo(m, change, posixattr.Metadata{ModTime: e.ModTime}.EncodeForNewContent(path, n.getAttributes()))
 	if e.ticket != nil {
 		e.ticket.AddTo(m)
 	}
@@ -212,25 +213,24 @@ func (f *fileSystem) applySave(n *node, result *history.Result, prepared *conten
 	e, previous := n.edit, n.Entry
 	n.Entry.ApplyContentResult(result)
 	n.Entry.Content = prepared.MakeVersion(n.volume.MakeEntrySource(n.GetPath(), &n.Entry))
-	n.volume.quota.usedBytes += e.size - previous.Size
-	n.volume.quota.totalBytes += e.draft.GetWrittenSize()
-	n.Entry.Size, n.Entry.Attributes = e.size, engine.DecodeAttributes(prepared.Body.Attributes)
+	n.volume.quota.RecordSave(e.Size-previous.Size, e.Draft.GetWrittenSize())
+	n.Entry.Size, n.Entry.Attributes = e.Size, engine.DecodeAttributes(prepared.Body.Attributes)
 	f.endSavedEdit(n, &previous)
 }
 
 // endSavedEdit ends the edit of n once n.entry has its content, and has replaced previous. The caller holds both locks.
 func (f *fileSystem) endSavedEdit(n *node, previous *tree.Entry) {
 	e := n.edit
-	if n.edit = nil; e.isAppend {
+	if n.edit = nil; e.IsOnlyAppend() {
 		n.Entry.AppendBase = previous.AppendBase
-		n.volume.bases.RecordAppend(n.GetPath(), e.saver, previous, &n.Entry)
+		n.volume.bases.RecordAppend(n.GetPath(), e.Saver, previous, &n.Entry)
 	} else {
-		n.volume.bases.RecordSave(n.GetPath(), e.saver, previous.Stamp, &n.Entry)
+		n.volume.bases.RecordSave(n.GetPath(), e.Saver, previous.Stamp, &n.Entry)
 		if e.isRedirected {
-			n.volume.bases.RecordRedirection(n.GetPath(), e.saver)
+			n.volume.bases.RecordRedirection(n.GetPath(), e.Saver)
 		}
 	}
-	n.volume.bases.RecordInheritedFailure(n.GetPath(), e.saver, e.inheritedFailure)
+	n.volume.bases.RecordInheritedFailure(n.GetPath(), e.Saver, e.InheritedFailure)
 	n.savingOwner = e.lockOwner
 	f.advanceHandles(n, e, previous.Stamp)
 	if e.appendTimer != nil {

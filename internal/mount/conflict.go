@@ -7,64 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"path"
-	"strings"
 	"syscall"
-	"time"
-	"unicode"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
-
-const (
-	// timeLayout has no colon, which Windows and macOS clients of a share cannot use.
-	timeLayout         = "20060102T150405Z"
-	maxAuthorLength    = 32
-	maxExtensionLength = 32
-	maxConflictNames   = 1000
-	// partialPrefix precedes the author in the name of a copy that has only the changed ranges.
-	partialPrefix = "partial-"
-)
-
-// makeConflictName returns NAME.conflict-AUTHOR-TIME.EXTENSION, with index after the time from 2 on. It shortens NAME to fit.
-func makeConflictName(name, author string, now time.Time, index int) string {
-	extension := path.Ext(name)
-	if extension == name || len(extension) > maxExtensionLength {
-		extension = ""
-	}
-	author = strings.Map(func(character rune) rune {
-		if unicode.IsLetter(character) || unicode.IsDigit(character) || character == '-' {
-			return character
-		}
-		return '_'
-	}, author)
-	suffix := ".conflict-" + truncateText(author, maxAuthorLength) + "-" + now.UTC().Format(timeLayout)
-	if index > 1 {
-		suffix += fmt.Sprintf("-%d", index)
-	}
-	return truncateText(strings.TrimSuffix(name, extension), tree.MaxNameLength-len(suffix)-len(extension)) + suffix + extension
-}
-
-func truncateText(text string, maxLength int) string {
-	if len(text) <= maxLength {
-		return text
-	}
-	return strings.ToValidUTF8(text[:maxLength], "")
-}
-
-// createConflictCopy calls create with conflict names for name until one is not taken.
-func createConflictCopy(name, author string, create func(copyName string) error) (copyName string, err error) {
-	for index := 1; index <= maxConflictNames; index++ {
-		copyName = makeConflictName(name, author, time.Now(), index)
-		if err = create(copyName); !tree.IsNameTaken(err) {
-			break
-		}
-	}
-	return copyName, err
-}
 
 // commitConflictCopy stores the edit of n beside its file. n then is that copy, so the later writes of its handles make no other.
 func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
@@ -77,10 +27,10 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 		n.Entry.Stamp = tree.Stamp{FileID: tree.MakeFileID(rand.Uint64())}
 	})
 	author := f.author
-	if n.edit.isPartial {
-		author = partialPrefix + author
+	if n.edit.IsPartial() {
+		author = edits.PartialPrefix + author
 	}
-	copyName, err := createConflictCopy(name, author, func(copyName string) error {
+	copyName, err := edits.CreateConflictCopy(name, author, func(copyName string) error {
 		f.runLocked(func() { n.Name = copyName })
 		for {
 			if err := f.commitDraft(ctx, n, replaceBase); !errors.Is(err, errHiddenPath) {
@@ -107,10 +57,10 @@ func (f *fileSystem) commitConflictCopy(ctx context.Context, n *node) error {
 // The caller holds the lock of n.
 func (f *fileSystem) dropPrunedRanges(n *node) {
 	e := n.edit
-	dropped := e.draft.DropStoredRanges()
-	f.runLocked(func() { e.shared, e.isAppend, e.isPartial = sharedContent{}, false, true })
+	dropped := e.Draft.DropStoredRanges()
+	f.runLocked(e.MarkPartial)
 	f.config.Logger.Error("the version that a program has changed is pruned, so its conflict copy has zeros for the unchanged ranges",
-		"path", f.describeNode(n), "missing_range_count", len(dropped), "first_missing_ranges", dropped[:min(len(dropped), maxLoggedRanges)])
+		"path", f.describeNode(n), "missing_range_count", len(dropped), "first_missing_ranges", dropped[:min(len(dropped), edits.MaxLoggedRanges)])
 }
 
 // keepRenamedFile copies source beside the file that its rename may not replace. Repeated renames make one copy.
@@ -119,7 +69,7 @@ func (f *fileSystem) keepRenamedFile(ctx context.Context, source, parent *node, 
 	if f.runLocked(func() { isCopied = source.copiedStamp == source.Entry.Stamp }); isCopied {
 		return "", nil
 	}
-	return createConflictCopy(name, f.author, func(copyName string) error {
+	return edits.CreateConflictCopy(name, f.author, func(copyName string) error {
 		return f.commitInDirectories(ctx, []*node{parent}, tree.SharedWeight, func(m *engine.Mutation) {
 			copyPath := parent.GetPath() + copyName
 			tree.RequireAbsentName(m, copyPath)

@@ -146,10 +146,10 @@ func (n *node) findOwnEdit(name string, p procfs.Process) *node {
 	for _, detached := range slices.Backward(n.DetachedFiles) {
 		child := asNode(detached)
 		e := child.edit
-		if e == nil || child.Name != name || child.getParent() != n || child.IsUnlinked || e.isAppend || e.hasFailed || e.isFenced || e.size == 0 {
+		if e == nil || child.Name != name || child.getParent() != n || child.IsUnlinked || e.IsOnlyAppend() || e.HasFailed || e.IsFenced || e.Size == 0 {
 			continue
 		}
-		if !p.IsHidden() && (e.saver == p || e.saver.UserID == p.UserID && e.writers[p.ID]) {
+		if !p.IsHidden() && (e.Saver == p || e.Saver.UserID == p.UserID && e.Writers[p.ID]) {
 			return child
 		}
 	}

@@ -8,10 +8,10 @@ import (
 	"math"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
@@ -20,76 +20,32 @@ import (
 // unprunedVersion is the version of content that has never been committed.
 const unprunedVersion = math.MaxUint64
 
-// edit is the unsaved changes of a file. node.lock guards it.
-// Changes of shared, size, modTime, attributes, writers and isOutdated need the mutex too.
+// edit is the unsaved changes of a node, with what ties them to its handles. node.lock guards it.
 //
-// The first change begins an edit, which is then in one of these states. The first that applies counts.
-//
-//	State       Field         Entered by                         A save
-//	fenced      isFenced      the loss of a writer's lock        fails
-//	incomplete  writeFailure  a write that failed                fails
-//	outdated    isOutdated    a change to an unseen version      makes a conflict copy
-//	appending   isAppend      writes with O_APPEND alone         adds to the end of the current version
-//	replacing   -             any other change                   replaces node.entry, or else makes a conflict copy
-//
-// An edit only moves up in this table, except that appending becomes replacing. It ends in one of three ways:
+// The first change begins an edit. It ends in one of three ways:
 //   - A save stores it under its name (applySave). The next change begins another edit.
 //   - A save stores it as a conflict copy (commitConflictCopy). The node then is that copy, and node.failure is errConflict.
 //   - It is dropped (dropEdit) once no handle can continue it, if the file was removed, the last save has failed,
-//     or it has isOnlyCreation and the name has another's content. While a handle is open, that is a conflict.
+//     or it is only a creation and the name has another's content. While a handle is open, that is a conflict.
 //
-// A failed save sets hasFailed, leaves the content in the cache directory, and keeps the edit for the next close or fsync.
+// A failed save leaves the content in the cache directory, and keeps the edit for the next close or fsync.
 type edit struct {
-	draft      *content.Draft
-	shared     sharedContent
-	size       int64
-	modTime    time.Time
-	attributes attributeChanges
-	// saver is the process that made the last change.
-	saver procfs.Process
-	// lockOwner identifies a hidden saver, once a request has named it. Only the mutex guards it.
-	lockOwner procfs.Process
+	*edits.Edit
+	appendState
 	// owner, unless nil, is the handle of the last change that was neither an append nor a mapped write.
 	owner *fileHandle
-	// writers has the IDs of the processes whose close saves the edit. A process may change its user before the close.
-	writers map[int]bool
-	appendState
-	// fence is guarded only by the mutex.
-	fence locks.Fence
-	// isOnlyCreation means that an open without O_TRUNC has begun the edit, and that no change has followed. It replaces no content.
-	isOnlyCreation bool
-	// isOutdated means that a writer has not seen the version that the edit would replace.
-	isOutdated bool
-	// isShortened means that a change has lowered the size. Only the mutex guards it.
-	isShortened bool
-	// isPartial means that the draft has lost its unchanged ranges, so it can only be a conflict copy.
-	isPartial bool
-	// isRedirected means that the handle of the last change is used as a shell's redirection is. Only the mutex guards it.
-	isRedirected bool
-	// inheritedFailure, unless 0, is that of an earlier edit, whose change this one does not make up for. Only the mutex guards it.
-	inheritedFailure syscall.Errno
-	// uncertainSave is nil unless a save of the edit has had an unknown outcome. Only the mutex guards it.
-	uncertainSave *uncertainSave
-	// hasCachedPages means that the kernel has read the edit into its pages. Only the mutex guards it.
-	hasCachedPages bool
-	// isFenced means that a writer has lost a lock, so the edit is never saved. Only the mutex guards it.
-	isFenced bool
-	// writeFailure is the error of a write that the cluster or the cache disk refused. The edit is then incomplete, and is never saved.
-	writeFailure error
 	// hasFailedUpload means that a mapped write has waited for an upload in vain. Later ones wait for none, and the save repeats it.
 	hasFailedUpload bool
-	// hasFailed means that a save has failed since the last change. Its changes need the mutex too.
-	// unsavedPath is the file in which a failed save left the content.
-	hasFailed   bool
-	unsavedPath string
-}
 
-// sharedContent is the stored version whose ranges a save refers to, without uploading them.
-type sharedContent struct {
-	version *content.Version
-	// source is nil if version is that of the edited file itself.
-	source      *node
-	sourceStamp tree.Stamp
+	// Only the mutex guards the fields below.
+
+	fence locks.Fence
+	// lockOwner identifies a hidden saver, once a request has named it.
+	lockOwner procfs.Process
+	// isRedirected means that the handle of the last change is used as a shell's redirection is.
+	isRedirected bool
+	// hasCachedPages means that the kernel has read the edit into its pages.
+	hasCachedPages bool
 }
 
 // modification is one change of a file's content.
@@ -113,19 +69,15 @@ func (c *modification) isMapped() bool { return c.writer == nil && !c.isOpening 
 
 func truncateTo(size int64) func(context.Context, *edit) error {
 	return func(_ context.Context, e *edit) error {
-		e.draft.Truncate(size)
+		e.Draft.Truncate(size)
 		return nil
 	}
 }
 
-// beginEdit needs both locks, unless the kernel does not know n yet.
-func (f *fileSystem) beginEdit(n *node, saver procfs.Process) {
-	n.edit = &edit{
-		draft: content.NewDraft(n.Entry.Content, n.volume, &f.spool), shared: sharedContent{version: n.Entry.Content},
-		size: n.Entry.Size, modTime: time.Now(), attributes: attributeChanges{},
-		saver: saver, writers: map[int]bool{}, appendState: appendState{isAppend: n.Entry.IsStored()},
-		inheritedFailure: n.volume.bases.FindLostChange(n.GetPath(), saver.UserID, n.Entry.Stamp),
-	}
+// beginEdit takes edits.New or edits.NewCreation. It needs both locks, unless the kernel does not know n yet.
+func (f *fileSystem) beginEdit(n *node, saver procfs.Process, begin func(*content.Draft, *tree.Entry, procfs.Process) *edits.Edit) {
+	n.edit = &edit{Edit: begin(content.NewDraft(n.Entry.Content, n.volume, &f.spool), &n.Entry, saver)}
+	n.edit.InheritedFailure = n.volume.bases.FindLostChange(n.GetPath(), saver.UserID, n.Entry.Stamp)
 }
 
 // selectEdit gives the node of h the edit that takes change. The caller holds both locks of that node.
@@ -144,7 +96,7 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 	case isOverwrite && h.wouldDivertAppends():
 		f.addBranch(n, []*fileHandle{h}).tryAcquireLock()
 	case previous == nil:
-	case change.beginsSave && !previous.isAppend && n.hasOtherWriter(h.opener.UserID):
+	case change.beginsSave && !previous.IsOnlyAppend() && n.hasOtherWriter(h.opener.UserID):
 		// Two users' saves must not mix. The repeated open gets a node of its own, and the later close a conflict.
 		n.DetachFromParent()
 		return tree.ErrOutdatedNode
@@ -153,18 +105,20 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 			go f.reportConflict(n.volume, n.GetPath(), "")
 			return errConflict
 		}
-	case isOverwrite && previous.size == 0:
+	case isOverwrite && previous.Size == 0:
 		h.takeEmptyEdit()
 	}
 	if n = h.node; n.edit == nil {
-		f.beginEdit(n, h.opener)
+		f.beginEdit(n, h.opener, edits.New)
 		isTruncated := isOverwrite && h.hasPendingTruncation && (previous != nil || h.isSuperseded)
 		if isTruncated {
-			n.edit.draft.Truncate(0)
-			n.edit.size, n.edit.isShortened = 0, true
+			n.edit.Draft.Truncate(0)
+			n.edit.RecordChange(h.opener, false)
 		}
 		// A change that is based on another user's unsaved bytes does not fit the stored version.
-		n.edit.isOutdated = previous != nil && h.readEdit == previous
+		if previous != nil && h.readEdit == previous {
+			n.edit.MarkOutdated()
+		}
 		// An invalidation makes the kernel ignore a concurrent reply with the size, so it must be rare.
 		if previous == nil && isTruncated || previous != nil && n.trunk == nil && previous.hasCachedPages {
 			go f.invalidatePages(n)
@@ -172,7 +126,7 @@ func (f *fileSystem) selectEdit(h *fileHandle, change *modification, isCoordinat
 	}
 	// The pages of a mapping belong to the trunk, so they may have the other user's bytes.
 	if n.trunk != nil && change.isMapped() || change.undoesOtherChange(h) {
-		n.edit.isOutdated = true
+		n.edit.MarkOutdated()
 	}
 	h.hasPendingTruncation, h.readEdit = false, nil
 	return nil
@@ -203,19 +157,18 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 		return err
 	}
 	e := n.edit
-	e.isOnlyCreation = false
 	if err = change.apply(ctx, e); err == nil {
 		f.recordExtension(ctx, h, &change)
 	}
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	e.isShortened = e.isShortened || e.draft.GetSize() < e.size
-	e.size, e.modTime, e.saver, e.hasFailed, h.hasWritten = e.draft.GetSize(), time.Now(), h.opener, false, true
+	e.RecordChange(h.opener, change.isAppend)
+	h.hasWritten = true
 	if change.writer != nil {
-		e.writers[change.writer.ID] = true
+		e.Writers[change.writer.ID] = true
 	} else if h.isClosed && slices.Contains(n.handles, h) {
-		n.volume.lateSaves[h] = e.modTime.Add(mappingReleaseTimeout)
+		n.volume.lateSaves[h] = e.ModTime.Add(mappingReleaseTimeout)
 	}
 	if h.changedEdit != e && !n.IsUnlinked {
 		n.volume.bases.RecordChange(n.GetPath(), h.opener, n.Entry.Stamp, h.opened, !change.isAppend)
@@ -224,9 +177,8 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 	e.lockOwner = cmp.Or(h.opener.WithLockOwner(change.lockOwner), e.lockOwner)
 	h.changedEdit, e.isRedirected = e, change.writer != nil && h.shellCloseCount > 0
 	if !change.isAppend {
-		e.isAppend, e.isOutdated = false, e.isOutdated || !h.hasSeenVersion(isCoordinated)
-		if e.inheritedFailure != 0 && !e.draft.HasUnwrittenRange() {
-			e.inheritedFailure = 0
+		if !h.hasSeenVersion(isCoordinated) {
+			e.MarkOutdated()
 		}
 		if change.writer != nil {
 			e.owner, n.writerLockedIDs = h, h.listLockedFileIDs()
@@ -248,5 +200,5 @@ func (n *node) hasOtherWriter(userID uint32) bool {
 // isEditedByOtherUser reports whether n has unsaved bytes that belong to a user other than userID. The caller holds the mutex.
 func (n *node) isEditedByOtherUser(userID uint32) bool {
 	e := n.edit
-	return e != nil && e.size > 0 && e.owner != nil && e.owner.opener.UserID != userID
+	return e != nil && e.Size > 0 && e.owner != nil && e.owner.opener.UserID != userID
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -90,8 +91,8 @@ func (f *fileSystem) changeExtendedAttribute(
 	}
 	return f.serveRequest(interrupted, header, func(ctx context.Context, n *node) error {
 		attributes, err := f.readAttributes(ctx, n)
-		changes := attributeChanges{key: value}
-		encoded := append(engine.EncodeAttributes(changes.applyTo(attributes)), reservedAttributes...)
+		changes := edits.AttributeChanges{key: value}
+		encoded := append(engine.EncodeAttributes(changes.ApplyTo(attributes)), reservedAttributes...)
 		switch _, exists := attributes[key]; {
 		case err != nil:
 			return err

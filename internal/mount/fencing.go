@@ -31,7 +31,7 @@ func getSender(ctx context.Context) procfs.Process {
 
 // withEdit makes the operations of ctx conditional on the locks of e, and of its last writer.
 func withEdit(ctx context.Context, e *edit) context.Context {
-	return context.WithValue(withSender(ctx, func() procfs.Process { return e.saver }), editKey{}, e)
+	return context.WithValue(withSender(ctx, func() procfs.Process { return e.Saver }), editKey{}, e)
 }
 
 // findLocks returns the locks in v that fence the result of findProcess.
@@ -70,7 +70,7 @@ func (c *modification) getWriter(h *fileHandle) procfs.Process { return *cmp.Or(
 
 // bindEdit follows a change of e through h, which bindHandle has preceded. The caller holds the mutex.
 func (e *edit) bindEdit(h *fileHandle, change *modification) {
-	e.fence.BindChange(&h.binding, change.getWriter(h), change.writer != nil || e.size > 0, e.isAppend)
+	e.fence.BindChange(&h.binding, change.getWriter(h), change.writer != nil || e.Size > 0, e.IsOnlyAppend())
 }
 
 // listLeaseConditions returns a condition for each lock in v that fences the operation of ctx. A paused holder whose lock
@@ -98,7 +98,7 @@ func (f *fileSystem) fenceEdit(n *node, l *locks.Lock) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if n.edit != nil && l.IsExclusive() {
-		n.edit.isFenced = true
+		n.edit.IsFenced = true
 		n.DetachFromParent()
 	}
 }
@@ -114,7 +114,7 @@ func (f *fileSystem) fenceOwner(v *volume, lost *locks.Lock) {
 		if n := h.node; n.volume == v && (lost.Holder.IsCaller(h.opener) || slices.Contains(h.binding.ListBoundLocks(), lost)) {
 			h.isFenced = true
 			if n.edit != nil && h.hasWritten {
-				n.edit.isFenced = true
+				n.edit.IsFenced = true
 				n.DetachFromParent()
 			}
 			go f.invalidatePages(n)

@@ -57,7 +57,7 @@ func makeHandleBase(n *node, opener procfs.Process, opened *bases.Origin) handle
 func (h *fileHandle) recordReadAccess() {
 	n := h.node
 	// A reader of an edit that will conflict does not see the stored version.
-	if !n.Entry.IsStored() || n.edit != nil && n.edit.isOutdated {
+	if !n.Entry.IsStored() || n.edit != nil && n.edit.IsOutdated() {
 		return
 	}
 	earlier := n.volume.bases.FindOwnBase(n.GetPath(), h.opener)
@@ -112,7 +112,7 @@ func (n *node) recordPageRead(reader *fileHandle) {
 			n.edit.hasCachedPages = true
 		}
 	}
-	if n.edit != nil && n.edit.isOutdated {
+	if n.edit != nil && n.edit.IsOutdated() {
 		return
 	}
 	for _, h := range n.handles {
@@ -188,7 +188,7 @@ func (h *fileHandle) hasSeenVersion(isCoordinated bool) bool {
 
 // isContentReplaced reports whether the edit of n keeps no byte of the stored version. The caller holds both locks.
 func (n *node) isContentReplaced() bool {
-	return n.edit.size == 0 || (n.Entry.Size > 0 && !n.edit.draft.HasUnwrittenRange())
+	return n.edit.Size == 0 || (n.Entry.Size > 0 && !n.edit.Draft.HasUnwrittenRange())
 }
 
 // advanceHandles follows the save of e, which has replaced previous. The caller holds both locks.
@@ -196,10 +196,10 @@ func (f *fileSystem) advanceHandles(n *node, e *edit, previous tree.Stamp) {
 	var hasSupersededReader bool
 	for _, h := range n.handles {
 		switch {
-		case h.opener.UserID != e.saver.UserID:
+		case h.opener.UserID != e.Saver.UserID:
 			h.isUnread, h.isSuperseded = h.isReadable && h.isWritable, h.isSuperseded || h.base == previous
 			hasSupersededReader = hasSupersededReader || h.isUnread
-		case h.changedEdit == e && !e.isAppend:
+		case h.changedEdit == e && !e.IsOnlyAppend():
 			h.base, h.isUnread, h.isSuperseded = n.Entry.Stamp, false, false
 		case h.base == previous:
 			// A user's handles share their writes.
@@ -227,7 +227,7 @@ func (f *fileSystem) countClose(h *fileHandle, closer procfs.Process) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// A redirection may also leave the file empty.
-	if h.shellCloseCount++; h.shellCloseCount > 1 && h.node.edit != nil && h.node.edit.saver == closer {
+	if h.shellCloseCount++; h.shellCloseCount > 1 && h.node.edit != nil && h.node.edit.Saver == closer {
 		h.node.edit.isRedirected = true
 	}
 }
@@ -252,10 +252,10 @@ func (h *fileHandle) recordOwnerClose(owner procfs.Process) {
 func (n *node) applyOwnerBase() {
 	e := n.edit
 	hasRead := slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.hasRead && h.changedEdit == e })
-	if e.isAppend || hasRead || !n.Entry.IsStored() || n.trunk != nil {
+	if e.IsOnlyAppend() || hasRead || !n.Entry.IsStored() || n.trunk != nil {
 		return
 	}
-	if own := n.volume.bases.FindOwnerBase(n.GetPath(), e.lockOwner); own != (tree.Stamp{}) {
-		e.isOutdated = e.isOutdated || own != n.Entry.Stamp
+	if own := n.volume.bases.FindOwnerBase(n.GetPath(), e.lockOwner); own != (tree.Stamp{}) && own != n.Entry.Stamp {
+		e.MarkOutdated()
 	}
 }

@@ -112,12 +112,12 @@ func (f *fileSystem) runInvalidation(invalidate func()) {
 // recordExtension follows a change to the draft of the node of h, before the edit has its size. The caller holds the lock of that node.
 func (f *fileSystem) recordExtension(ctx context.Context, h *fileHandle, change *modification) {
 	e, hasOtherInodes := h.node.edit, false
-	if e.draft.GetSize() <= e.size {
+	if e.Draft.GetSize() <= e.Size {
 		return
 	}
 	if f.runLocked(func() { hasOtherInodes = len(h.listOtherInodes()) > 0 }); hasOtherInodes {
 		// The change has succeeded. After a failed read, the other inodes get the size with their next attributes.
-		if lastByte, offset := make([]byte, 1), e.draft.GetSize()-1; e.draft.ReadAt(ctx, lastByte, offset) == nil {
+		if lastByte, offset := make([]byte, 1), e.Draft.GetSize()-1; e.Draft.ReadAt(ctx, lastByte, offset) == nil {
 			change.lastByte, change.lastOffset = lastByte, offset
 		}
 	}

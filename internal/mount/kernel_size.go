@@ -106,7 +106,7 @@ func (f *fileSystem) readLastByte(ctx context.Context, n *node) (lastByte []byte
 	f.runLocked(func() { version, offset = n.Entry.Content, n.getSize()-1 })
 	switch lastByte = make([]byte, 1); {
 	case offset >= 0 && n.edit != nil:
-		return lastByte, offset, n.edit.draft.ReadAt(ctx, lastByte, offset)
+		return lastByte, offset, n.edit.Draft.ReadAt(ctx, lastByte, offset)
 	case offset >= 0 && version != nil:
 		return lastByte, offset, version.ReadAt(ctx, lastByte, offset)
 	default:

@@ -42,7 +42,7 @@ func (f *fileSystem) waitForLateSavesOfLock(ctx context.Context, unlocked *node,
 	f.runLocked(func() {
 		closed = maps.Clone(unlocked.volume.lateSaves)
 		for h, deadline := range closed {
-			if e := h.node.edit; e != nil && e.size == 0 && e.fence.IsFencedBy(l) && l.IsExclusive() {
+			if e := h.node.edit; e != nil && e.Size == 0 && e.fence.IsFencedBy(l) && l.IsExclusive() {
 				closed[h] = deadline.Add(lockedReleaseTimeout)
 			}
 		}

@@ -35,33 +35,33 @@ func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool)
 	var failure error
 	if f.runLocked(func() {
 		parent, name, created, isNeeded = n.getParent(), n.Name, n.Entry, n.IsUnpublished() && n.edit != nil && !n.IsUnlinked
-		if failure = omitLostAppends(n.failure); n.edit != nil && n.edit.isFenced {
+		if failure = omitLostAppends(n.failure); n.edit != nil && n.edit.IsFenced {
 			failure = engine.ErrLockLost
 		}
 		if failure == nil && n.IsUnpublished() && n.edit == nil && !n.IsUnlinked {
 			failure = errDroppedCreation
 		}
 		if isForAppend {
-			isNeeded, failure = isNeeded && failure == nil && n.edit.isOnlyCreation, nil
+			isNeeded, failure = isNeeded && failure == nil && n.edit.IsOnlyCreation(), nil
 		}
 	}); !isNeeded || failure != nil {
 		// The holder would read refused content, and a lock on a conflict copy would not exclude the users of the file.
 		return failure
 	}
 	e := n.edit
-	if e.size == 0 {
-		created.Attributes = e.attributes.applyTo(created.Attributes)
+	if e.Size == 0 {
+		created.Attributes = e.Attributes.ApplyTo(created.Attributes)
 	}
 	err := f.commitNewEntry(ctx, parent, name, &created, nil)
 	isTaken := errors.Is(err, syscall.EEXIST)
-	lacksAttributes := isTaken && e.size == 0 && len(e.attributes) > 0
+	lacksAttributes := isTaken && e.Size == 0 && len(e.Attributes) > 0
 	if isTaken {
 		created, err = n.ReadOwnName(ctx)
 		f.runLocked(func() { isTaken = !n.isOwnEmptyCreation(&created) })
 		if err == nil && isTaken && isForAppend && (created.Size > 0 || !created.IsPresent() || !created.FileType.IsRegular()) {
 			return tree.ErrOutdatedNode
 		}
-		if err == nil && isTaken && (!created.IsPresent() || !created.FileType.IsRegular() || e.size > 0) {
+		if err == nil && isTaken && (!created.IsPresent() || !created.FileType.IsRegular() || e.Size > 0) {
 			return f.saveEdit(n)
 		}
 	}
@@ -72,7 +72,7 @@ func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool)
 	if lacksAttributes {
 		if err := f.commitEditAttributes(ctx, n, &created); errors.Is(err, engine.ErrConditionFailed) {
 			// The file has lost the name. A later save of n takes the attributes from its entry.
-			created.Attributes = e.attributes.applyTo(created.Attributes)
+			created.Attributes = e.Attributes.ApplyTo(created.Attributes)
 		} else if err != nil {
 			return err
 		}
@@ -87,9 +87,9 @@ func (f *fileSystem) publishName(ctx context.Context, n *node, isForAppend bool)
 	}
 	n.adoptCreation(&created)
 	n.hasOutdatedPages = isTaken
-	if e.size == 0 {
+	if e.Size == 0 {
 		n.edit = nil
-		go e.draft.Discard()
+		go e.Draft.Discard()
 	}
 	return nil
 }
@@ -304,14 +304,14 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous tr
 			}
 		}
 		// After a truncation, no earlier content can be read.
-		isTruncated := current.FileID == n.Entry.FileID && n.edit != nil && n.edit.size == 0
+		isTruncated := current.FileID == n.Entry.FileID && n.edit != nil && n.edit.Size == 0
 		isUnrefreshed := current.Stamp != n.Entry.Stamp && !n.IsUnlinked && !isTruncated
 		for _, h := range handles {
 			h.isUnrefreshed = isUnrefreshed
 		}
 		hasOthersEdit = isUnrefreshed && current.FileID == n.Entry.FileID && n.isEditReadWithoutSave(handles)
 		// The kernel sends no read beyond its size, so the holder would find the end of the file there instead of ESTALE.
-		hasShorterEdit = isUnrefreshed && current.FileID == n.Entry.FileID && n.edit != nil && n.edit.size < current.Size &&
+		hasShorterEdit = isUnrefreshed && current.FileID == n.Entry.FileID && n.edit != nil && n.edit.Size < current.Size &&
 			slices.ContainsFunc(handles, func(h *fileHandle) bool { return h.isReadable })
 		needsEmptyCache = needsEmptyCache || isUnrefreshed
 	})
@@ -333,7 +333,7 @@ func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous tr
 func (n *node) isEditReadWithoutSave(handles []*fileHandle) bool {
 	e := n.edit
 	return e != nil && slices.ContainsFunc(handles, func(h *fileHandle) bool { return h.isReadable }) &&
-		!slices.ContainsFunc(handles, func(h *fileHandle) bool { return e.saver == h.opener || e.writers[h.opener.ID] })
+		!slices.ContainsFunc(handles, func(h *fileHandle) bool { return e.Saver == h.opener || e.Writers[h.opener.ID] })
 }
 
 // expireReplacedName ends the kernel's caching of the name of n if that is now current, another file.
@@ -354,9 +354,9 @@ func (n *node) adoptLockedVersion(current *tree.Entry, h *fileHandle) (needsEmpt
 	ownBase := n.volume.bases.FindOwnBase(n.GetPath(), h.opener)
 	switch e := n.edit; {
 	case current.Stamp == n.Entry.Stamp:
-	case e == nil || e.isAppend:
+	case e == nil || e.IsOnlyAppend():
 		n.adoptVersion(current)
-	case e.size == 0 && ownBase == tree.Stamp{}:
+	case e.Size == 0 && ownBase == tree.Stamp{}:
 		// The truncation of an open that waited for the lock takes effect now.
 		n.Entry = *current
 	default:

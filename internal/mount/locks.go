@@ -208,7 +208,7 @@ func (f *fileSystem) acquireRange(ctx context.Context, n *node, in *fuse.LkIn, m
 		h := f.getHandle(in.Fh)
 		// The save of the holder for which this request has waited may have failed.
 		var isFenced bool
-		if f.runLocked(func() { isFenced = h.node.edit != nil && h.node.edit.isFenced }); isFenced {
+		if f.runLocked(func() { isFenced = h.node.edit != nil && h.node.edit.IsFenced }); isFenced {
 			return engine.ErrLockLost
 		}
 		if err := f.expireAttributes(ctx, h, l); err != nil {
@@ -291,7 +291,7 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *locks.Lock
 		if hasFailedJournal && slices.Contains(locked, saved) {
 			var isFenced bool
 			onFailure(saved)
-			if f.runLocked(func() { isFenced = saved.edit != nil && saved.edit.isFenced }); !isFenced {
+			if f.runLocked(func() { isFenced = saved.edit != nil && saved.edit.IsFenced }); !isFenced {
 				continue
 			}
 		}
@@ -344,9 +344,9 @@ func (f *fileSystem) releaseAllLocks() {
 // getChangeKind also applies to mapped writes that the kernel has not sent yet. The caller holds the mutex.
 func (n *node) getChangeKind() locks.ChangeKind {
 	switch e := n.edit; {
-	case e != nil && e.isAppend:
+	case e != nil && e.IsOnlyAppend():
 		return locks.AppendChange
-	case n.Entry.Size == 0 || e != nil && e.isShortened:
+	case n.Entry.Size == 0 || e != nil && !e.IsUpdateInPlace():
 		return locks.RewriteChange
 	default:
 		return locks.UpdateChange
@@ -362,7 +362,7 @@ func (n *node) isGuardedBy(l *locks.Lock) bool {
 // another program's unfinished save. The caller holds the mutex.
 func (n *node) isOnlyReadUnder(l *locks.Lock) bool {
 	e := n.edit
-	return e != nil && !l.IsExclusive() && !e.isAppend && !e.fence.IsFencedBy(l) && !l.Holder.IsCaller(e.saver) && !e.writers[l.Holder.Locker.ID]
+	return e != nil && !l.IsExclusive() && !e.IsOnlyAppend() && !e.fence.IsFencedBy(l) && !l.Holder.IsCaller(e.Saver) && !e.Writers[l.Holder.Locker.ID]
 }
 
 // listLockedFileIDs returns the files on which the opener of h holds a lock. The caller holds the mutex.

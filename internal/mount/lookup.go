@@ -186,7 +186,7 @@ func (f *fileSystem) mergeEntry(n *node, found *tree.Entry, locked *node) bool {
 		if n.isEmptyCreation() && found.Size > 0 && found.Version >= n.creation.MinVersion {
 			n.DetachFromParent()
 		}
-	case !isAppended || found.FileType != n.FileType || (n.edit != nil && !n.edit.isAppend):
+	case !isAppended || found.FileType != n.FileType || (n.edit != nil && !n.edit.IsOnlyAppend()):
 		n.DetachFromParent()
 	case found.Content != nil || (len(n.handles) == 0 && n.edit == nil):
 		n.adoptVersion(found)
@@ -199,9 +199,8 @@ func (f *fileSystem) mergeEntry(n *node, found *tree.Entry, locked *node) bool {
 
 // adoptVersion replaces the stored content of a file, and moves any unsaved appends to its end. The caller holds both locks.
 func (n *node) adoptVersion(found *tree.Entry) {
-	if e := n.edit; e != nil {
-		e.draft.ReplacePrefix(n.Entry.Size, found.Content)
-		e.shared, e.size = sharedContent{version: found.Content}, e.draft.GetSize()
+	if n.edit != nil {
+		n.edit.Rebase(n.Entry.Size, found.Content)
 	}
 	n.setAdoptedVersion(found)
 }

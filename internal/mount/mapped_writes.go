@@ -45,8 +45,9 @@ func (e *edit) bindMappedWrite(h *fileHandle, change *modification) {
 	for _, other := range h.listMappableHandles() {
 		e.bindEdit(other, change)
 		other.mayHaveWrittenPages = true
-		if !hasWriteLock && other.opener != h.opener && other.base != n.Entry.Stamp && !other.isSuperseded {
-			e.isOutdated = e.isOutdated || n.volume.bases.FindOwnBase(n.GetPath(), other.opener) != n.Entry.Stamp
+		mayBeOutdated := !hasWriteLock && other.opener != h.opener && other.base != n.Entry.Stamp && !other.isSuperseded
+		if mayBeOutdated && n.volume.bases.FindOwnBase(n.GetPath(), other.opener) != n.Entry.Stamp {
+			e.MarkOutdated()
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/bases"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
@@ -247,9 +248,10 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		n.volume.bases.RecordInheritedFailure(n.GetPath(), opener, inheritedFailure)
 		if in.Flags&syscall.O_EXCL != 0 {
 			n.volume.bases.RecordSave(n.GetPath(), opener, created.Stamp, &created)
+		} else if !created.IsStored() && in.Flags&syscall.O_TRUNC == 0 {
+			f.beginEdit(n, opener, edits.NewCreation)
 		} else if !created.IsStored() {
-			f.beginEdit(n, opener)
-			n.edit.isOnlyCreation = in.Flags&syscall.O_TRUNC == 0
+			f.beginEdit(n, opener, edits.New)
 		}
 		f.addHandle(n, opener, in.Flags, false, &out.OpenOut)
 		f.fillEntry(n, &out.EntryOut, true)

@@ -8,42 +8,17 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
-
-// quotaEstimate lets a write fail that its save would, because many programs ignore the error of close. fileSystem.mutex guards it.
-type quotaEstimate struct {
-	// quotaBytes is 0 unless the allocation had a quota at ReadAt. usedBytes includes this mount's saves since.
-	quotaBytes, usedBytes int64
-	// These are the same for the total quota, which counts all written bytes.
-	totalQuotaBytes, totalBytes int64
-	readAt                      time.Time
-	// hasRefusal means that a quota has refused a save since.
-	hasRefusal bool
-}
-
-func (q *quotaEstimate) isExceededBy(addedBytes, writtenBytes int64) bool {
-	return q.quotaBytes != 0 && addedBytes > 0 && q.usedBytes+addedBytes > q.quotaBytes ||
-		q.totalQuotaBytes != 0 && q.totalBytes+writtenBytes > q.totalQuotaBytes
-}
-
-// getTotalQuota returns zeros unless the members enforce one.
-func getTotalQuota(state *history.State) (quotaBytes, usedBytes int64) {
-	if !state.Usage.IsCounted {
-		return 0, 0
-	}
-	return state.Settings.TotalQuotaBytes, state.Usage.GetTotalBytes()
-}
 
 // readState also updates the estimate of v.
 func (f *fileSystem) readState(ctx context.Context, v *volume) (*history.State, error) {
 	startedAt := time.Now()
 	state, err := v.ReadState(ctx)
 	if err == nil {
-		estimate := quotaEstimate{quotaBytes: state.Settings.QuotaBytes, usedBytes: state.GetUsedBytes(), readAt: startedAt}
-		estimate.totalQuotaBytes, estimate.totalBytes = getTotalQuota(state)
-		f.runLocked(func() { v.quota = estimate })
+		f.runLocked(func() { v.quota = edits.MakeQuotaEstimate(state, startedAt) })
 	}
 	return state, err
 }
@@ -58,9 +33,7 @@ func (f *fileSystem) loadQuota(ctx context.Context, v *volume) {
 // refreshQuota precedes an open for writing. An allocation that is not known to have a quota costs no further read.
 func (f *fileSystem) refreshQuota(ctx context.Context, v *volume) (err error) {
 	var isNeeded bool
-	if f.runLocked(func() {
-		isNeeded = v.quota.hasRefusal || (v.quota.quotaBytes != 0 || v.quota.totalQuotaBytes != 0) && time.Since(v.quota.readAt) > tree.CacheTimeout
-	}); isNeeded {
+	if f.runLocked(func() { isNeeded = v.quota.NeedsRefresh() }); isNeeded {
 		_, err = f.readState(ctx, v)
 	}
 	return err
@@ -70,12 +43,12 @@ func (f *fileSystem) refreshQuota(ctx context.Context, v *volume) (err error) {
 // The holder of a lock gets the error at its save instead, because a database must still be able to roll back.
 func (f *fileSystem) checkQuota(ctx context.Context, h *fileHandle, offset, size int64) error {
 	n, end := h.node, offset+size
-	writtenBytes := n.edit.draft.GetWrittenSize() + size
-	writtenBytes = min(writtenBytes, max(n.edit.size, end))
+	writtenBytes := n.edit.Draft.GetWrittenSize() + size
+	writtenBytes = min(writtenBytes, max(n.edit.Size, end))
 	isExceeded := func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return !n.IsUnlinked && n.volume.quota.isExceededBy(end-n.Entry.Size, writtenBytes) && len(h.listLockedFileIDs()) == 0
+		return !n.IsUnlinked && n.volume.quota.IsExceededBy(end-n.Entry.Size, writtenBytes) && len(h.listLockedFileIDs()) == 0
 	}
 	if !isExceeded() {
 		return nil
@@ -84,7 +57,7 @@ func (f *fileSystem) checkQuota(ctx context.Context, h *fileHandle, offset, size
 	if err != nil || !isExceeded() {
 		return err
 	}
-	if quotaBytes, usedBytes := getTotalQuota(state); quotaBytes != 0 && usedBytes+writtenBytes > quotaBytes {
+	if quotaBytes, usedBytes := edits.GetTotalQuota(state); quotaBytes != 0 && usedBytes+writtenBytes > quotaBytes {
 		return fmt.Errorf("%w: the save would add %d bytes, and %d of the total quota of %d are used",
 			engine.ErrQuotaExceeded, writtenBytes, usedBytes, quotaBytes)
 	}

@@ -24,7 +24,7 @@ func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer [
 		var previous tree.Stamp
 		var isCurrent bool
 		f.runLocked(func() {
-			previous, isCurrent = h.base, h.base == h.node.Entry.Stamp && h.node.edit != nil && h.node.edit.isAppend
+			previous, isCurrent = h.base, h.base == h.node.Entry.Stamp && h.node.edit != nil && h.node.edit.IsOnlyAppend()
 		})
 		if err := f.publishReadAppends(ctx, f.getHandleNode(h), end); err != nil {
 			return err
@@ -84,8 +84,8 @@ func (f *fileSystem) readFile(ctx context.Context, h *fileHandle, buffer []byte,
 			return nil, err
 		}
 		if e := n.edit; e != nil {
-			buffer = clipBuffer(buffer, offset, e.size)
-			err := e.draft.ReadAt(ctx, buffer, offset)
+			buffer = clipBuffer(buffer, offset, e.Size)
+			err := e.Draft.ReadAt(ctx, buffer, offset)
 			n.releaseLock()
 			return buffer, err
 		}

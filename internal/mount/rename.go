@@ -14,6 +14,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/mount/bases"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
@@ -77,7 +78,7 @@ func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldN
 func (f *fileSystem) saveSource(ctx context.Context, r *rename) error {
 	var writer *procfs.Process
 	f.runLocked(func() {
-		if n := r.source; n.Entry.Size > 0 && n.edit != nil && n.edit.saver != r.sender && !n.isEditAbandoned() {
+		if n := r.source; n.Entry.Size > 0 && n.edit != nil && n.edit.Saver != r.sender && !n.isEditAbandoned() {
 			writer = &r.sender
 		}
 	})
@@ -357,7 +358,7 @@ func (r *rename) addFileRename(m *engine.Mutation) {
 	}
 	m.AddChange(history.Change{Kind: history.ChangeRename, Source: sourcePath, Path: targetPath + r.source.Entry.Suffix})
 	if inherited := r.findInheritedAttributes(); len(inherited) > 0 {
-		m.AddChange(inherited.makeChange(targetPath))
+		m.AddChange(inherited.MakeChange(targetPath))
 	}
 }
 
@@ -383,7 +384,7 @@ func (r *rename) getTargetEntry() *tree.Entry {
 }
 
 // findInheritedAttributes returns the S3 attributes of the target that the source lacks. A save by rename keeps them too.
-func (r *rename) findInheritedAttributes() attributeChanges {
+func (r *rename) findInheritedAttributes() edits.AttributeChanges {
 	if !r.source.FileType.IsRegular() {
 		return nil
 	}
@@ -391,7 +392,7 @@ func (r *rename) findInheritedAttributes() attributeChanges {
 	if r.target != nil && r.target.FileType.IsRegular() {
 		replaced = engine.OmitContentAttributes(r.target.Entry.Attributes)
 	}
-	inherited, own := attributeChanges{}, r.source.Entry.Attributes
+	inherited, own := edits.AttributeChanges{}, r.source.Entry.Attributes
 	for key, value := range (posixattr.Metadata{}).EncodeForNewContent(r.newName, replaced) {
 		// The source's content type is that of a temporary name.
 		isMissing := own[key] == "" || (key == posixattr.ContentTypeKey && replaced[key] != "" && own[key] != value)
@@ -399,7 +400,7 @@ func (r *rename) findInheritedAttributes() attributeChanges {
 			inherited[key] = &value
 		}
 	}
-	if history.ValidateAttributes(engine.EncodeAttributes(inherited.applyTo(own))) != nil {
+	if history.ValidateAttributes(engine.EncodeAttributes(inherited.ApplyTo(own))) != nil {
 		return nil
 	}
 	return inherited
@@ -407,7 +408,7 @@ func (r *rename) findInheritedAttributes() attributeChanges {
 
 func (r *rename) applyFileRename(result *history.Result) {
 	source, sourcePath, replaced := r.source, r.source.GetPath(), r.getTargetEntry().Stamp
-	source.Entry.Attributes = r.findInheritedAttributes().applyTo(source.Entry.Attributes)
+	source.Entry.Attributes = r.findInheritedAttributes().ApplyTo(source.Entry.Attributes)
 	if r.target != nil {
 		// Another user's writes to the replaced file become a conflict copy.
 		r.target.IsUnlinked = !r.target.hasOtherWriter(r.sender.UserID)

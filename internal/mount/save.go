@@ -68,7 +68,7 @@ func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, write
 		if h != nil && (h.hasWritten || h.mayHaveRefusedWrites()) {
 			failure = n.failure
 		}
-		return n.edit != nil && (writer == nil || n.edit.writers[writer.ID])
+		return n.edit != nil && (writer == nil || n.edit.Writers[writer.ID])
 	}
 	// The first check spares a child process the wait for its parent's save.
 	if !needsSave() {
@@ -104,7 +104,7 @@ func (f *fileSystem) finishEdit(n *node) {
 		return
 	}
 	// A program that was told of a failure does not expect the save to happen after all.
-	if !n.edit.hasFailed {
+	if !n.edit.HasFailed {
 		_ = f.saveEdit(n) // It logs its error, which no caller waits for.
 	}
 	if n.edit != nil {
@@ -114,7 +114,7 @@ func (f *fileSystem) finishEdit(n *node) {
 
 // dropEdit returns n to its stored content. The caller holds the lock of n.
 func (f *fileSystem) dropEdit(n *node) {
-	n.edit.draft.Discard()
+	n.edit.Draft.Discard()
 	f.runLocked(func() {
 		n.edit, n.hasOutdatedPages = nil, true
 		// The next open gets another node, because the kernel's pages of this one have the dropped content.
@@ -126,17 +126,17 @@ func (f *fileSystem) dropEdit(n *node) {
 // saveEdit commits the edit of n. After a failure it leaves the content in the cache directory. The caller holds the lock of n.
 func (f *fileSystem) saveEdit(n *node) (err error) {
 	var isUnlinked, isFenced bool
-	if f.runLocked(func() { isUnlinked, isFenced = n.IsUnlinked, n.edit.isFenced }); isUnlinked {
+	if f.runLocked(func() { isUnlinked, isFenced = n.IsUnlinked, n.edit.IsFenced }); isUnlinked {
 		return nil
 	}
 	defer recordDuration(&f.metrics.saveLatency, time.Now())
 	e := n.edit
-	if err = e.writeFailure; isFenced {
+	if err = e.WriteFailure; isFenced {
 		err = engine.ErrLockLost
 	} else if err == nil {
 		ctx := withEdit(f.lifetime, e)
 		// The members abort the uploads of a mount that was suspended or cut off for longer than their staging timeout.
-		if err = f.commitEdit(ctx, n); errors.Is(err, engine.ErrContentExpired) && e.draft.RepeatUploads() {
+		if err = f.commitEdit(ctx, n); errors.Is(err, engine.ErrContentExpired) && e.Draft.RepeatUploads() {
 			err = f.commitEdit(ctx, n)
 		}
 		if errors.Is(err, engine.ErrVersionPruned) {
@@ -145,7 +145,7 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 		}
 	}
 	if errors.Is(err, engine.ErrLockLost) {
-		f.runLocked(func() { e.isFenced = true })
+		f.runLocked(func() { e.IsFenced = true })
 	}
 	if err == nil {
 		f.runLocked(func() {
@@ -159,8 +159,8 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 		return err
 	}
 	f.runLocked(func() {
-		e.hasFailed = true
-		n.volume.bases.RecordFailure(n.GetPath(), e.saver, n.Entry.Stamp, findErrorNumber(err))
+		e.HasFailed = true
+		n.volume.bases.RecordFailure(n.GetPath(), e.Saver, n.Entry.Stamp, findErrorNumber(err))
 	})
 	f.keepUnsavedContent(n, err)
 	f.dropUncertainAppends(n, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/bases"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/locks"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -28,14 +29,13 @@ type volume struct {
 	mayBeReadOnly atomic.Bool
 	// fileSystem.mutex guards the fields below.
 	bases *bases.Table
-	quota quotaEstimate
+	quota edits.QuotaEstimate
 	locks locks.Table
 	// flockedIDs has the files on which flock was called.
 	flockedIDs map[uint64]bool
 	// lateSaves has each closed handle whose release may save a file, with the time until which that release is expected.
-	lateSaves map[*fileHandle]time.Time
-	// uncertainSaves maps a path to its last save with an unknown outcome.
-	uncertainSaves map[string]*uncertainSave
+	lateSaves      map[*fileHandle]time.Time
+	uncertainSaves edits.UncertainSaves
 	// snapshotDirectory is nil until its first lookup.
 	snapshotDirectory *node
 }
@@ -74,7 +74,7 @@ func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, i
 	return &volume{
 		Volume: f.tree.NewVolume(store, f.config.Prefix, inodeMask), bases: bases.NewTable(f.threads.FindLineage),
 		flockedIDs: map[uint64]bool{},
-		lateSaves:  map[*fileHandle]time.Time{}, uncertainSaves: map[string]*uncertainSave{},
+		lateSaves:  map[*fileHandle]time.Time{}, uncertainSaves: edits.UncertainSaves{},
 	}
 }
 
@@ -126,7 +126,7 @@ func (f *fileSystem) commitOperation(
 		case errors.Is(err, engine.ErrReadOnly):
 			v.mayBeReadOnly.Store(true)
 		case errors.Is(err, engine.ErrQuotaExceeded):
-			f.runLocked(func() { v.quota.hasRefusal = true })
+			f.runLocked(v.quota.RecordRefusal)
 		case result.Status == history.StatusInvalidPath:
 			err = syscall.ENAMETOOLONG
 		case errors.Is(err, engine.ErrConditionFailed):

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -47,30 +48,30 @@ func (f *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data [
 			if offset > history.MaxFileSize-int64(len(data)) {
 				return syscall.EFBIG
 			}
-			if e.writeFailure != nil {
-				return e.writeFailure
+			if e.WriteFailure != nil {
+				return e.WriteFailure
 			}
 			// No program gets the error of a mapped write, or can repeat it. The save fails instead, and keeps the content.
 			if change.writer != nil {
-				if err := e.draft.CheckWrite(offset, int64(len(data))); err != nil {
+				if err := e.Draft.CheckWrite(offset, int64(len(data))); err != nil {
 					return err
 				}
 				if err = f.checkQuota(ctx, h, offset, int64(len(data))); err == nil {
-					err = e.draft.WaitForSpace(ctx)
+					err = e.Draft.WaitForSpace(ctx)
 				}
 			} else if !e.hasFailedUpload {
-				e.hasFailedUpload = e.draft.WaitForSpace(ctx) != nil
+				e.hasFailedUpload = e.Draft.WaitForSpace(ctx) != nil
 			}
 			// A refused append leaves no gap, so the earlier ones are still saved, and later ones may succeed.
-			if err != nil && e.isAppend && change.isAppend {
+			if err != nil && e.IsOnlyAppend() && change.isAppend {
 				e.split = nil
 				return err
 			}
 			if err == nil {
-				err = e.draft.WriteAt(data, offset)
+				err = e.Draft.WriteAt(data, offset)
 			}
 			if !errors.Is(err, context.Canceled) {
-				e.writeFailure = err
+				e.WriteFailure = err
 			}
 			return err
 		}
@@ -147,10 +148,10 @@ func (f *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		change := modification{writer: new(f.threads.findProcess(&in.InHeader)), apply: func(_ context.Context, e *edit) error {
 			if in.Mode&zeroingModes != 0 {
-				e.draft.PunchHole(start, end)
+				e.Draft.PunchHole(start, end)
 			}
 			if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-				e.draft.Truncate(max(e.size, end))
+				e.Draft.Truncate(max(e.Size, end))
 			}
 			return nil
 		}}
@@ -161,13 +162,13 @@ func (f *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn
 // CopyFileRange shares the content of one saved file with a file that was empty. After ENOTSUP, the kernel copies the bytes.
 func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedCount uint32, _ fuse.Status) {
 	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
-		var shared sharedContent
+		var shared edits.SharedContent
 		var canShare bool
 		f.runLocked(func() {
 			source, target := f.fileHandles[in.FhIn].node, f.fileHandles[in.FhOut].node
-			shared = sharedContent{version: source.Entry.Content, source: source, sourceStamp: source.Entry.Stamp}
+			shared = edits.SharedContent{Version: source.Entry.Content, Source: source.Node, SourceStamp: source.Entry.Stamp}
 			source.recordPageRead(f.fileHandles[in.FhIn])
-			isEmpty := target.getSize() == 0 || (target.edit != nil && target.edit.shared.sourceStamp == shared.sourceStamp)
+			isEmpty := target.getSize() == 0 || (target.edit != nil && target.edit.Shared.SourceStamp == shared.SourceStamp)
 			canShare = isEmpty && source.volume == target.volume && source.edit == nil && source.Entry.Size > erasure.InlineLimit
 			// The kernel's own copy then gets the error of a read.
 			if reader := f.fileHandles[in.FhIn]; reader.isUnrefreshed || reader.isFenced {
@@ -177,7 +178,7 @@ func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFil
 		if !canShare {
 			return syscall.ENOTSUP
 		}
-		length := min(int64(min(in.Len, maxSharedBytes)), shared.version.GetSize()-int64(in.OffIn))
+		length := min(int64(min(in.Len, maxSharedBytes)), shared.Version.GetSize()-int64(in.OffIn))
 		if length <= 0 {
 			return nil
 		}
@@ -185,10 +186,10 @@ func (f *fileSystem) CopyFileRange(interrupted <-chan struct{}, in *fuse.CopyFil
 			return syscall.EFBIG
 		}
 		change := modification{writer: new(f.threads.findProcess(&in.InHeader)), apply: func(_ context.Context, e *edit) error {
-			if e.shared.sourceStamp != shared.sourceStamp {
-				f.runLocked(func() { e.shared = shared })
+			if e.Shared.SourceStamp != shared.SourceStamp {
+				f.runLocked(func() { e.Shared = shared })
 			}
-			e.draft.ShareRange(int64(in.OffOut), e.shared.version, int64(in.OffIn), length)
+			e.Draft.ShareRange(int64(in.OffOut), e.Shared.Version, int64(in.OffIn), length)
 			return nil
 		}}
 		copiedCount = uint32(length)

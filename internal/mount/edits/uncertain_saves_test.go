@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package edits
 
 import (
 	"testing"
@@ -17,14 +17,11 @@ import (
 
 func TestUncertainSaveWithASetTimeMatchesOnlyItsContent(t *testing.T) {
 	modTime := time.Unix(1e9, 0)
-	changes := attributeChanges{posixattr.ModTimeKey: new(posixattr.FormatTime(modTime))}
-	recordSave := func(prepared *content.Prepared) *uncertainSave {
-		n := &node{
-			volume: &volume{uncertainSaves: map[string]*uncertainSave{}}, Node: tree.New(nil).AddNode(new(tree.Volume), *makeStoredEntry2(1), nil),
-			edit: &edit{modTime: modTime, attributes: changes},
-		}
-		n.recordUncertainSave(prepared)
-		return n.edit.uncertainSave
+	changes := AttributeChanges{posixattr.ModTimeKey: new(posixattr.FormatTime(modTime))}
+	recordSave := func(prepared *content.Prepared) *UncertainSave {
+		e := &Edit{state: stateReplacing, ModTime: modTime, Attributes: changes}
+		UncertainSaves{}.AddWrite("file", e, tree.Stamp{FileID: 1, ContentVersion: 1}, prepared)
+		return e.UncertainSave
 	}
 	own := engine.MakeInlineBody([]byte("ours"))
 	save := recordSave(&content.Prepared{Body: own})
@@ -33,7 +30,7 @@ func TestUncertainSaveWithASetTimeMatchesOnlyItsContent(t *testing.T) {
 		file := history.File{ID: fileID, ContentVersion: 2, Digest: digest, Attributes: engine.EncodeAttributes(attributes)}
 		return save.attempts[0].matchesWrite(new(tree.MakeEntry("file", &file)))
 	}
-	attributes := changes.applyTo(nil)
+	attributes := changes.ApplyTo(nil)
 	require.True(t, isMatch(1, own.Content.Digest, attributes))
 	require.False(t, isMatch(1, engine.MakeInlineBody([]byte("else")).Content.Digest, attributes), "other content")
 	require.False(t, isMatch(1, history.ContentDigest{}, attributes), "no stored digest")

@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package edits
 
 import (
 	"strings"
@@ -19,8 +19,4 @@ func TestConflictNamesAreValid(t *testing.T) {
 	require.Equal(t, ".profile.conflict-bob-20270102T030405Z-2", makeConflictName(".profile", "bob", now, 2))
 	long := makeConflictName(strings.Repeat("é", 125)+".mov", strings.Repeat("é", 100), now, 1)
 	require.True(t, len(long) <= tree.MaxNameLength && utf8.ValidString(long) && strings.HasSuffix(long, ".mov"), long)
-}
-
-func makeStoredEntry2(version uint64) *tree.Entry {
-	return &tree.Entry{Stamp: tree.Stamp{FileID: 1, ContentVersion: version}, Version: version, FileVersion: version}
 }
