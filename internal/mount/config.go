@@ -3,6 +3,9 @@
 // A node is one kernel inode. The content of a file's node changes only by this mount's writes and by appends.
 // Any other change gives the name a new node, so the kernel's pages are never stale, and an open file keeps its version.
 // Each save is one operation, conditional on the version that it replaces.
+//
+// This package answers the kernel's requests, keeps its caches right, and commits. The state is in the packages below it:
+// names in tree, unsaved changes in edits, what each process has seen in bases, locks in locks, and processes in procfs.
 package mount
 
 import (
