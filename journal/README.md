@@ -125,6 +125,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [gateways-ask-each-other](gateways-ask-each-other.md) | A gateway asks the others about a client's earlier requests | Current |
 | [mount](mount.md) | The mount, with its conflicts, range writes and locks | Current |
 | [mount-exact-names](mount-exact-names.md) | What an exact `stat` would cost on a mount | Current |
+| [mount-packages](mount-packages.md) | The packages of the mount, and their states | Current |
 | [mount-model-test](mount-model-test.md) | Random calls on two mounts against a model of the manual | Current |
 
 ## Tests and reviews

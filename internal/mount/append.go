@@ -201,7 +201,7 @@ func (f *fileSystem) publishReadAppends(ctx context.Context, n *node, end int64)
 	})
 }
 
-// commitAppend stores an edit with isAppend. After engine.ErrConditionFailed, commitEdit treats it as a conflict.
+// commitAppend stores an edit that only appends. After engine.ErrConditionFailed, commitEdit treats it as a conflict.
 func (f *fileSystem) commitAppend(ctx context.Context, n *node) error {
 	v, e := n.volume, n.edit
 	file := engine.LockOptions{Allocation: v.Allocation, Timeout: v.Timeout}

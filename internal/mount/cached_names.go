@@ -12,13 +12,13 @@ import (
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
-// The kernel answers a stat from what a listing or a creation gave it, for up to CacheTimeout.
+// The kernel answers a stat from what a listing or a creation gave it, for up to tree.CacheTimeout.
 // A lock ends that, because its holder judges other files by the previous holder's saves, as SQLite does the size of a journal.
 
 // withoutPages is the offset of an invalidation of only the attributes. That waits for no request.
 const withoutPages = -1
 
-// maxExactStats is the number of cached names whose stats by one thread get a quorum read within CacheTimeout.
+// maxExactStats is the number of cached names whose stats by one thread get a quorum read within tree.CacheTimeout.
 const maxExactStats = 16
 
 // getRemainingTimeout returns how much longer the entry of n may be used without a quorum read. The caller holds the mutex.

@@ -60,7 +60,8 @@ func (f *fileSystem) dropPrunedRanges(n *node) {
 	dropped := e.Draft.DropStoredRanges()
 	f.runLocked(e.MarkPartial)
 	f.config.Logger.Error("the version that a program has changed is pruned, so its conflict copy has zeros for the unchanged ranges",
-		"path", f.describeNode(n), "missing_range_count", len(dropped), "first_missing_ranges", dropped[:min(len(dropped), edits.MaxLoggedRanges)])
+		"path", f.describeNode(n), "missing_range_count", len(dropped),
+		"first_missing_ranges", dropped[:min(len(dropped), edits.MaxLoggedRanges)])
 }
 
 // keepRenamedFile copies source beside the file that its rename may not replace. Repeated renames make one copy.

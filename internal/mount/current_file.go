@@ -12,7 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
-// reopening is an open that has failed with ErrOutdatedNode, and that the kernel repeats once. It is zero if there is none.
+// reopening is an open that has failed with tree.ErrOutdatedNode, and that the kernel repeats once. It is zero if there is none.
 type reopening struct {
 	// refusedID is the node of the failed request, and lookedUpID that of the thread's last lookup since.
 	refusedID, lookedUpID uint64
@@ -47,7 +47,7 @@ func (f *fileSystem) takeReopening(threadID uint32) (taken reopening, lastLookup
 }
 
 // useCurrentFile calls use, with the mutex held, if n has the version that its name had at some time during the caller's system call.
-// Otherwise it returns ErrOutdatedNode. It reads the name itself, because only in a repetition is a lookup known to belong to the call.
+// Otherwise it returns tree.ErrOutdatedNode. It reads the name itself, unless a lookup is known to belong to the call.
 func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, refused reopening, withData bool, use func() error) (err error) {
 	var isUsed, isAttached bool
 	var parent *node
@@ -146,7 +146,8 @@ func (n *node) findOwnEdit(name string, p procfs.Process) *node {
 	for _, detached := range slices.Backward(n.DetachedFiles) {
 		child := asNode(detached)
 		e := child.edit
-		if e == nil || child.Name != name || child.getParent() != n || child.IsUnlinked || e.IsOnlyAppend() || e.HasFailed || e.IsFenced || e.Size == 0 {
+		hasName := child.Name == name && child.Parent == n.Node && !child.IsUnlinked
+		if e == nil || !hasName || e.IsOnlyAppend() || e.HasFailed || e.IsFenced || e.Size == 0 {
 			continue
 		}
 		if !p.IsHidden() && (e.Saver == p || e.Saver.UserID == p.UserID && e.Writers[p.ID]) {

@@ -15,7 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// listingPageSize is small enough for a program to use a page's attributes within CacheTimeout.
+// listingPageSize is small enough for a program to use a page's attributes within tree.CacheTimeout.
 const listingPageSize = 2000
 
 // listing is an open directory. It keeps the attributes of one page.

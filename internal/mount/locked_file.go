@@ -279,7 +279,9 @@ func (f *fileSystem) refreshLockedNodes(ctx context.Context, h *fileHandle, l *l
 
 // refreshLockedNode gives n the content current, which was read when n had previous, unless n has changes to an earlier one.
 // IsHeld selects the handles of the lock's holder.
-func (f *fileSystem) refreshLockedNode(ctx context.Context, n *node, previous tree.Stamp, current tree.Entry, isHeld func(*fileHandle) bool) error {
+func (f *fileSystem) refreshLockedNode(
+	ctx context.Context, n *node, previous tree.Stamp, current tree.Entry, isHeld func(*fileHandle) bool,
+) error {
 	f.expireReplacedName(n, &current)
 	// A changed page of a mapping must become an edit of its own version, or it would overwrite a part of the current one.
 	var hasOutdatedPages bool

@@ -278,7 +278,8 @@ func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *locks.Lock
 	var others, locked []*node
 	f.runLocked(func() {
 		for _, h := range f.fileHandles {
-			if e := h.node.edit; e != nil && e.fence.IsBegunUnder(l) && h.node.isGuardedBy(l) && !h.node.IsUnlinked && !slices.Contains(others, h.node) {
+			e := h.node.edit
+			if e != nil && e.fence.IsBegunUnder(l) && h.node.isGuardedBy(l) && !h.node.IsUnlinked && !slices.Contains(others, h.node) {
 				others = append(others, h.node)
 			}
 		}
@@ -362,7 +363,8 @@ func (n *node) isGuardedBy(l *locks.Lock) bool {
 // another program's unfinished save. The caller holds the mutex.
 func (n *node) isOnlyReadUnder(l *locks.Lock) bool {
 	e := n.edit
-	return e != nil && !l.IsExclusive() && !e.IsOnlyAppend() && !e.fence.IsFencedBy(l) && !l.Holder.IsCaller(e.Saver) && !e.Writers[l.Holder.Locker.ID]
+	return e != nil && !l.IsExclusive() && !e.IsOnlyAppend() && !e.fence.IsFencedBy(l) &&
+		!l.Holder.IsCaller(e.Saver) && !e.Writers[l.Holder.Locker.ID]
 }
 
 // listLockedFileIDs returns the files on which the opener of h holds a lock. The caller holds the mutex.

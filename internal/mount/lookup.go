@@ -54,7 +54,7 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		if err == nil && child == nil {
 			return f.lookUpSnapshotDirectory(parent, name, out)
 		}
-		// Only the creation itself gets an ErrOutdatedNode that the kernel repeats, and its repetition finds the name.
+		// Only the creation itself gets a tree.ErrOutdatedNode that the kernel repeats, and its repetition finds the name.
 		if errors.Is(err, tree.ErrOutdatedNode) && procfs.IsCreatingName(header.Pid, name) {
 			return syscall.ENOENT
 		}

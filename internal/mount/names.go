@@ -17,7 +17,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// confirmRemoval precedes the removal of child. It returns ErrOutdatedNode if directory lacks a marker, and may have been renamed.
+// confirmRemoval precedes the removal of child. It returns tree.ErrOutdatedNode if directory lacks a marker, and may have been renamed.
 func (f *fileSystem) confirmRemoval(ctx context.Context, directory, child *node) (lacksMarker bool, _ error) {
 	if f.runLocked(func() { lacksMarker = directory.LacksMarker() }); lacksMarker {
 		if err := directory.ConfirmUnmarkedDirectories(ctx, tree.CurrentVersion); err != nil {
@@ -58,7 +58,7 @@ func (f *fileSystem) keepDirectory(ctx context.Context, directory, child *node) 
 	return nil
 }
 
-// checkNewName also returns ErrOutdatedNode if parent lacks a marker, and another directory has its path.
+// checkNewName also returns tree.ErrOutdatedNode if parent lacks a marker, and another directory has its path.
 func (f *fileSystem) checkNewName(ctx context.Context, parent *node, name string) error {
 	if err := parent.volume.checkWriteGrant(ctx); err != nil {
 		return err

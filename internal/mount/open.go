@@ -246,11 +246,13 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		n.creation = &bases.Origin{StartedAt: startedAt, MinVersion: max(created.Version, parent.LookupVersion)}
 		n.volume.bases.RecordChange(n.GetPath(), opener, created.Stamp, n.creation, false)
 		n.volume.bases.RecordInheritedFailure(n.GetPath(), opener, inheritedFailure)
-		if in.Flags&syscall.O_EXCL != 0 {
+		switch {
+		case in.Flags&syscall.O_EXCL != 0:
 			n.volume.bases.RecordSave(n.GetPath(), opener, created.Stamp, &created)
-		} else if !created.IsStored() && in.Flags&syscall.O_TRUNC == 0 {
+		case created.IsStored():
+		case in.Flags&syscall.O_TRUNC == 0:
 			f.beginEdit(n, opener, edits.NewCreation)
-		} else if !created.IsStored() {
+		default:
 			f.beginEdit(n, opener, edits.New)
 		}
 		f.addHandle(n, opener, in.Flags, false, &out.OpenOut)

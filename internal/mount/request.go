@@ -27,7 +27,7 @@ const (
 	unlinkOpcode, renameOpcode, flaggedRenameOpcode = 10, 12, 45
 )
 
-// errConflict means that a call would have replaced an unseen version. Unlike ErrOutdatedNode, it must reach the program.
+// errConflict means that a call would have replaced an unseen version. Unlike tree.ErrOutdatedNode, it must reach the program.
 var errConflict = errors.New("the file has changed since this program read it")
 
 // errorNumbers has the error number of each cause. The first match counts, and the default is EIO.

@@ -70,7 +70,8 @@ func (t *Table) recordRemoval(path string, p procfs.Process, removed tree.Stamp)
 	t.updateBases(path, func(bases []base) []base {
 		bases = markRemoved(bases, p, removed)
 		return slices.DeleteFunc(bases, func(b base) bool {
-			return !b.hasRead() && b.removal != notRemoved && (b.isHint() || remover.descendsFrom(b.holder.Process) || !t.system.mayBeRunning(b.holder.Process))
+			return !b.hasRead() && b.removal != notRemoved &&
+				(b.isHint() || remover.descendsFrom(b.holder.Process) || !t.system.mayBeRunning(b.holder.Process))
 		})
 	})
 }

@@ -93,7 +93,7 @@ func (n *Node) AddMarker(m *engine.Mutation, attributes map[string]string) {
 	m.AddContent(history.Change{Kind: history.ChangePut, Path: n.GetPath(), FileID: n.GetMarkerID()}, &body)
 }
 
-// LacksMarker needs the mutex. The root of an allocation can have no marker.
+// LacksMarker is false for the root of an allocation, which can have none. The caller holds the mutex.
 func (n *Node) LacksMarker() bool { return !n.Entry.IsStored() && n.GetPath() != "" }
 
 // NeedsMarker reports whether a rename of or from the directory n stores its marker. The caller holds the mutex.

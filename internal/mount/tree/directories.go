@@ -85,7 +85,7 @@ func (n *Node) ConfirmParent(ctx context.Context, found *Entry) error {
 	if found.IsPresent() || !errors.Is(err, ErrOutdatedNode) {
 		return err
 	}
-	// The kernel repeats no mkdir or symlink whose lookup has failed. While it may have reached parent by a cached name,
+	// The kernel repeats no mkdir or symlink whose lookup has failed. While it may have reached n by a cached name,
 	// the absence is the right answer for that path, and the creation itself gets ErrOutdatedNode.
 	n.tree.mutex.Lock()
 	defer n.tree.mutex.Unlock()
@@ -129,14 +129,14 @@ func (n *Node) refreshDirectory(ctx context.Context) error {
 // FindReturnedDirectory returns the node, or nil, that found had under the same name before another mount renamed it and back.
 // The caller holds the mutex.
 func (n *Node) FindReturnedDirectory(name string, found *Entry) *Node {
-	ancestor := n.tree.nodes[n.volume.inodeOwnerIDs[found.FileID]]
-	if ancestor == nil || ancestor.Parent != n || ancestor.Name != name || ancestor.IsUnlinked || !ancestor.Entry.IsStored() || found.Version < ancestor.Entry.Version {
+	known := n.tree.nodes[n.volume.inodeOwnerIDs[found.FileID]]
+	if known == nil || known.Parent != n || known.Name != name || known.IsUnlinked || !known.Entry.IsStored() {
 		return nil
 	}
-	if !ancestor.IsSameDirectory(found) {
+	if found.Version < known.Entry.Version || !known.IsSameDirectory(found) {
 		return nil
 	}
-	return ancestor
+	return known
 }
 
 // FollowMarker gives n the marker found, if the history shows that puts have written it in place, as `ostraka put -r` and S3 clients do.

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// maxDirectoryRenames bounds volume.directoryRenames.
+// maxDirectoryRenames bounds Volume.directoryRenames.
 const maxDirectoryRenames = 256
 
 // DirectoryRename is one that this mount has committed at version. Both paths end with a slash.

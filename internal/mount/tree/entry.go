@@ -18,6 +18,7 @@ import (
 // Stamp identifies one version of one file's content.
 type Stamp struct{ FileID, ContentVersion uint64 }
 
+// MakeCondition requires that path has s. A field that is 0 matches any value.
 func (s Stamp) MakeCondition(path string) history.Condition {
 	return history.Condition{Kind: history.ConditionFile, Path: path, FileID: s.FileID, ContentVersion: s.ContentVersion}
 }
@@ -52,10 +53,13 @@ type Entry struct {
 	hasContentAtMarkerPath bool
 }
 
+// IsPresent reports whether the name has a file, a link or a directory.
 func (e *Entry) IsPresent() bool { return e.FileID != 0 }
 
+// IsStored is false for an absent name, an unpublished file, and a directory without a marker.
 func (e *Entry) IsStored() bool { return e.ContentVersion != 0 }
 
+// GetSaveBase returns the version that a save in place replaces.
 func (e *Entry) GetSaveBase() content.Base {
 	return content.Base{FileID: e.FileID, ContentVersion: e.ContentVersion, Version: e.FileVersion}
 }
@@ -65,6 +69,7 @@ func (e *Entry) GetRemainingTimeout() time.Duration {
 	return CacheTimeout - min(time.Since(e.ReadAt), CacheTimeout)
 }
 
+// MakeEntry converts the file at a stored path. The caller sets Version, ReadAt and Content.
 func MakeEntry(path string, file *history.File) Entry {
 	attributes := engine.DecodeAttributes(file.Attributes)
 	fileType := posixattr.Decode(path, file.Size, attributes).Mode.Type()
@@ -85,6 +90,7 @@ func (t *Tree) MakeImplicitDirectory(path string) Entry {
 
 func deriveDirectoryID(path string) uint64 { return MakeFileID(xxh3.HashString(path)) }
 
+// MakeEntrySource returns the source from which the content of stored is fetched.
 func (v *Volume) MakeEntrySource(path string, stored *Entry) content.Source {
 	return v.MakeSource(engine.ReadFile{Path: path, ContentVersion: stored.ContentVersion, Version: stored.Version})
 }
@@ -99,6 +105,7 @@ func MakeNewEntry(mode fs.FileMode) Entry {
 	}
 }
 
+// MakeFileID turns random or hashed bits into an ID that a client may propose.
 func MakeFileID(bits uint64) uint64 {
 	return bits%history.ProposedFileIDBit | history.ProposedFileIDBit
 }

@@ -27,6 +27,7 @@ type ListingDigest struct {
 	storedModTime string
 }
 
+// AddPage takes the next page of the directory at path, whose read began at startedAt.
 func (d *ListingDigest) AddPage(path string, answer *history.Answer, startedAt time.Time) {
 	if d.startedAt.IsZero() {
 		d.version, d.startedAt = answer.Version, startedAt

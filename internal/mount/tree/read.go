@@ -132,7 +132,7 @@ func (v *Volume) ReadPathAt(ctx context.Context, path string, version uint64) (E
 	return earlier.readPath(ctx, path, false)
 }
 
-// ReadListing completes query, whose StartAfter is relative to directory. It also returns the path of that.
+// ReadListing completes query, whose StartAfter is relative to the directory n. It also returns the path of that.
 func (n *Node) ReadListing(ctx context.Context, query history.Query) (string, *history.Answer, error) {
 	v := n.volume
 	if err := v.PathLock.Acquire(ctx, SharedWeight); err != nil {
@@ -157,7 +157,7 @@ func (t *Tree) ConvertEntry(listed *history.Entry) Entry {
 
 // RefreshRoot reads the marker of a mounted prefix. The root of an allocation has none.
 func (n *Node) RefreshRoot(ctx context.Context) error {
-	if n.volume.Prefix == "" {
+	if n.volume == nil || n.volume.Prefix == "" {
 		return nil
 	}
 	found, err := n.volume.readPath(ctx, n.volume.Prefix, false)

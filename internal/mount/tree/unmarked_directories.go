@@ -27,7 +27,7 @@ const (
 
 var errLongHistory = errors.New("the history is too long to search")
 
-// ConfirmUnmarkedDirectories is ConfirmDirectory for those directories that identify directory, and were found without a marker.
+// ConfirmUnmarkedDirectories is ConfirmDirectory for those directories that identify n, and were found without a marker.
 // It precedes each use of a stored name in n.
 func (n *Node) ConfirmUnmarkedDirectories(ctx context.Context, minVersion uint64) error {
 	return n.CheckUnmarkedDirectories(ctx, minVersion, false)
@@ -105,7 +105,8 @@ func (n *Node) markRenamedAway() error {
 	return ErrOutdatedNode
 }
 
-// RefuseUncertainRemoval precedes the removal of a name that this mount has not created. A directory that may be another one serves only the other calls.
+// RefuseUncertainRemoval precedes the removal of a name that this mount has not created.
+// A directory that may be another one serves only the other calls.
 func (n *Node) RefuseUncertainRemoval() (err error) {
 	n.tree.mutex.Lock()
 	defer n.tree.mutex.Unlock()
