@@ -293,7 +293,7 @@ func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, 
 func (f *fileSystem) Access(interrupted <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		if n.FileType.IsDir() {
-			return n.EnterDirectory(ctx)
+			return n.EnterDirectory(ctx, false)
 		}
 		if err := f.refreshIfExpired(ctx, n); err != nil {
 			return err

@@ -5,7 +5,6 @@ package mount
 import (
 	"context"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/mount/locks"
@@ -17,9 +16,6 @@ import (
 
 // withoutPages is the offset of an invalidation of only the attributes. That waits for no request.
 const withoutPages = -1
-
-// maxExactStats is the number of cached names whose stats by one thread get a quorum read within tree.CacheTimeout.
-const maxExactStats = 16
 
 // getRemainingTimeout returns how much longer the entry of n may be used without a quorum read. The caller holds the mutex.
 func (n *node) getRemainingTimeout() time.Duration {
@@ -43,9 +39,16 @@ func (n *node) getAttributeTimeout() time.Duration {
 // version. Only a thread that asks about many files, as ls does, gets those of a listing.
 func (f *fileSystem) confirmCachedName(ctx context.Context, n *node, threadID uint32) error {
 	var isNeeded, isLost bool
-	if f.runLocked(func() { isNeeded = n.HasCachedName() && n.isUnusedFile() }); !isNeeded || !f.threads.countExactStat(threadID, n.ID) {
+	var path string
+	f.runLocked(func() {
+		if isNeeded = n.HasCachedName() && n.isUnusedFile(); isNeeded {
+			path = n.GetPath()
+		}
+	})
+	if !isNeeded || !f.threads.countExactStat(threadID, path, n.ID) {
 		return nil
 	}
+	defer f.threads.excludeWait(threadID, time.Now())
 	if err := f.refreshNode(ctx, n, false); err != nil {
 		return err
 	}
@@ -59,22 +62,6 @@ func (f *fileSystem) confirmCachedName(ctx context.Context, n *node, threadID ui
 	f.runLocked(func() { n.CachedAt = time.Time{} })
 	f.threads.UpdateThread(threadID, func(sender *thread) { sender.repeatedStat = reopening{refusedID: n.ID} })
 	return tree.ErrOutdatedNode
-}
-
-// countExactStat reports whether nodeID is among the first maxExactStats of a thread. The kernel repeats a refused call only once,
-// so the node that the repetition has just looked up is not.
-func (t *threadTable) countExactStat(threadID uint32, nodeID uint64) (isPermitted bool) {
-	t.UpdateThread(threadID, func(sender *thread) {
-		if time.Since(sender.firstStatAt) > tree.CacheTimeout {
-			sender.firstStatAt, sender.statNodeIDs = time.Now(), nil
-		}
-		if len(sender.statNodeIDs) < maxExactStats && !slices.Contains(sender.statNodeIDs, nodeID) {
-			sender.statNodeIDs = append(sender.statNodeIDs, nodeID)
-		}
-		isPermitted = slices.Contains(sender.statNodeIDs, nodeID) && sender.repeatedStat.lookedUpID != nodeID
-		sender.repeatedStat = reopening{}
-	})
-	return isPermitted
 }
 
 // expireAttributes follows the grant of l through h. It makes the next stat of each other file that the holder can reach read its name.

@@ -48,7 +48,9 @@ func (f *fileSystem) takeReopening(threadID uint32) (taken reopening, lastLookup
 
 // useCurrentFile calls use, with the mutex held, if n has the version that its name had at some time during the caller's system call.
 // Otherwise it returns tree.ErrOutdatedNode. It reads the name itself, unless a lookup is known to belong to the call.
-func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, refused reopening, withData bool, use func() error) (err error) {
+func (f *fileSystem) useCurrentFile(
+	ctx context.Context, n *node, refused reopening, isResolvedByCall, withData bool, use func() error,
+) (err error) {
 	var isUsed, isAttached bool
 	var parent *node
 	var name string
@@ -61,7 +63,7 @@ func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, refused reopen
 		}
 		parent, name, isAttached = n.getParent(), n.Name, n.IsAttached()
 	}
-	useIf(func() bool { return n.ID == refused.lookedUpID })
+	useIf(func() bool { return n.ID == refused.lookedUpID || isResolvedByCall && n.IsAttached() })
 	for !isUsed && isAttached {
 		if err := f.refreshNode(ctx, n, withData); err != nil {
 			return err

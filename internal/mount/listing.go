@@ -48,7 +48,7 @@ func (l *listing) getPageOffset() uint64 { return uint64(len(l.earlierNames)) }
 
 func (f *fileSystem) OpenDir(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, directory *node) error {
-		if err := directory.EnterDirectory(ctx); err != nil {
+		if err := directory.EnterDirectory(ctx, f.isResolvedByCall(&in.InHeader)); err != nil {
 			return err
 		}
 		f.mutex.Lock()
@@ -112,7 +112,9 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 	var page []listedName
 	switch {
 	case directory.volume != nil:
-		page, err = f.listFiles(ctx, directory, l)
+		if page, err = f.listFiles(ctx, directory, l, listingPageSize); err == nil && l.isComplete {
+			f.runLocked(func() { directory.RecordListing(l.digest) })
+		}
 	case directory.Parent != nil:
 		page, err = f.listSnapshots(ctx, directory.getParent().volume)
 	default:
@@ -129,9 +131,9 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 }
 
 // listFiles reads the page after l.startAfter. It omits the names that Linux cannot represent, and those that another type has.
-func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing) (page []listedName, err error) {
+func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing, pageSize int) (page []listedName, err error) {
 	v, startedAt := directory.volume, time.Now()
-	path, answer, err := directory.ReadListing(ctx, history.Query{StartAfter: l.startAfter, Limit: listingPageSize})
+	path, answer, err := directory.ReadListing(ctx, history.Query{StartAfter: l.startAfter, Limit: uint32(pageSize)})
 	if err == nil {
 		err = directory.ConfirmDirectory(ctx, answer.Version)
 	}
@@ -155,9 +157,7 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 		}
 	}
 	l.digest.AddPage(path, answer, startedAt)
-	if l.isComplete = !answer.Truncated; l.isComplete {
-		f.runLocked(func() { directory.RecordListing(l.digest) })
-	}
+	l.isComplete = !answer.Truncated
 	return page, nil
 }
 
@@ -182,14 +182,20 @@ func (f *fileSystem) fillListing(directory *node, names []listedName, offset uin
 			return
 		}
 		*entryOut = fuse.EntryOut{}
-		isOutdated := found.GetRemainingTimeout() == 0 || found.Version < directory.RemovalVersion
-		if isOutdated || directory.NeedsLookup(name, found) || !f.mergeEntry(known, found, nil) {
-			continue
+		if child := f.mergeListedName(directory, name, found); child != nil {
+			f.fillEntry(child, entryOut, true)
 		}
-		child := directory.getChild(name)
-		if child == nil {
-			child = f.addNode(directory.volume, directory, name, *found)
-		}
-		f.fillEntry(child, entryOut, true)
 	}
+}
+
+// mergeListedName returns the node of a name that a listing has found, or nil if that needs a read. The caller holds the mutex.
+func (f *fileSystem) mergeListedName(directory *node, name string, found *tree.Entry) *node {
+	isOutdated := found.GetRemainingTimeout() == 0 || found.Version < directory.RemovalVersion
+	if isOutdated || directory.NeedsLookup(name, found) || !f.mergeEntry(directory.getChild(name), found, nil) {
+		return nil
+	}
+	if child := directory.getChild(name); child != nil {
+		return child
+	}
+	return f.addNode(directory.volume, directory, name, *found)
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
-// Lookup lets the kernel cache only the names of directories. It reads no content, because the kernel holds the directory's lock.
+// Lookup lets the kernel cache only the names of directories.
 func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	defer f.threads.UpdateThread(header.Pid, func(sender *thread) {
 		sender.lastLookup = resolvedName{out.NodeId, header.NodeId, name}
@@ -35,6 +35,14 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 			return nil
 		}
 		defer recordDuration(&f.metrics.lookupLatency, time.Now())
+		var resolvedID uint64
+		lookup := f.traceLookup(header.Pid, parent, name)
+		defer func() { f.endLookup(lookup, resolvedID) }()
+		if isFound, err := f.lookUpInScan(ctx, lookup, parent, name, out); isFound || err != nil {
+			return err
+		}
+		defer f.threads.excludeWait(header.Pid, time.Now())
+		f.startReads(lookup, parent)
 		var sender procfs.Process
 		var mayHaveEdit bool
 		if f.runLocked(func() {
@@ -43,15 +51,19 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		}); mayHaveEdit {
 			sender = f.threads.findProcess(header)
 		}
-		child, err := f.resolveName(ctx, parent, name, func(child *node) {
+		child, err := f.resolveName(ctx, parent, name, lookup.read, func(child *node) {
+			resolvedID = child.ID
+			lookup.recordFound(parent, child)
 			if own := parent.findOwnEdit(name, sender); own != nil && child.FileType.IsRegular() {
 				// The kernel does not learn of child, so it would never forget it.
 				child.RemoveReferences(0)
 				child = own.getKernelNode()
 			}
 			f.fillEntry(child, out, child.FileType.IsDir())
+			out.SetEntryTimeout(max(out.EntryTimeout(), child.GetNameTimeout(lookup.read)))
 		})
 		if err == nil && child == nil {
+			f.threads.UpdateThread(header.Pid, func(sender *thread) { sender.scan.recordAbsence() })
 			return f.lookUpSnapshotDirectory(parent, name, out)
 		}
 		// Only the creation itself gets a tree.ErrOutdatedNode that the kernel repeats, and its repetition finds the name.
@@ -63,7 +75,10 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 }
 
 // resolveName reads a name of parent, and returns its node, which it creates if necessary, or nil. It calls use with the mutex held.
-func (f *fileSystem) resolveName(ctx context.Context, parent *node, name string, use func(*node)) (child *node, err error) {
+// started may be nil.
+func (f *fileSystem) resolveName(
+	ctx context.Context, parent *node, name string, started *tree.NameRead, use func(*node),
+) (child *node, err error) {
 	var isInodeTaken bool
 	check := func(found *tree.Entry) (err error) {
 		if err = parent.ConfirmParent(ctx, found); err == nil {
@@ -71,7 +86,12 @@ func (f *fileSystem) resolveName(ctx context.Context, parent *node, name string,
 		}
 		return err
 	}
-	err = f.refreshName(ctx, parent, name, false, check, func(current *node, found *tree.Entry) {
+	read := func() (found tree.Entry, err error) {
+		found, err = parent.FinishRead(ctx, started, name)
+		started = nil
+		return found, err
+	}
+	err = f.refreshName(ctx, parent, name, read, check, func(current *node, found *tree.Entry) {
 		if child = cmp.Or(current, asNode(parent.FindReturnedDirectory(name, found))); child != current {
 			child.AttachTo(parent.Node, name)
 			child.UpdateEntry(found)
@@ -119,12 +139,13 @@ func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
 // refreshName reads a name, passes that to check, and updates or detaches its node.
 // It then calls use with the mutex held, and with that node or nil.
 func (f *fileSystem) refreshName(
-	ctx context.Context, parent *node, name string, withData bool, check func(*tree.Entry) error, use func(*node, *tree.Entry),
+	ctx context.Context, parent *node, name string,
+	read func() (tree.Entry, error), check func(*tree.Entry) error, use func(*node, *tree.Entry),
 ) error {
 	for {
 		var child *node
 		f.runLocked(func() { child = parent.getChild(name) })
-		found, err := parent.ReadName(ctx, name, withData)
+		found, err := read()
 		if err == nil && child != nil {
 			err = child.FollowMarker(ctx, &found)
 		}
@@ -224,7 +245,8 @@ func (f *fileSystem) refreshNode(ctx context.Context, n *node, withData bool) er
 	case isRoot:
 		return n.RefreshRoot(ctx)
 	case isAttached:
-		return f.refreshName(ctx, parent, name, withData, func(*tree.Entry) error { return nil }, func(*node, *tree.Entry) {})
+		read := func() (tree.Entry, error) { return parent.ReadName(ctx, name, withData) }
+		return f.refreshName(ctx, parent, name, read, func(*tree.Entry) error { return nil }, func(*node, *tree.Entry) {})
 	default:
 		return nil
 	}

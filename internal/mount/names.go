@@ -149,7 +149,7 @@ func (f *fileSystem) findChild(ctx context.Context, parent *node, name string) (
 		}
 	})
 	if child == nil {
-		child, err = f.resolveName(ctx, parent, name, retain)
+		child, err = f.resolveName(ctx, parent, name, nil, retain)
 	}
 	if err == nil && child == nil {
 		return nil, syscall.ENOENT

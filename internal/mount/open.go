@@ -85,6 +85,7 @@ func (f *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fus
 
 func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags uint32, out *fuse.OpenOut) error {
 	n, mask, opener := f.getNode(header.NodeId), getAccessMask(flags), f.threads.findProcess(header)
+	isResolvedByCall := f.isResolvedByCall(header)
 	if mask&fuse.W_OK != 0 {
 		if err := n.volume.checkWriteGrant(ctx); err != nil {
 			return err
@@ -109,7 +110,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 		}
 	}
 	isRead := mask&fuse.R_OK != 0 && flags&syscall.O_TRUNC == 0
-	err := f.useCurrentFile(ctx, n, refused, isRead, func() error {
+	err := f.useCurrentFile(ctx, n, refused, isResolvedByCall, isRead, func() error {
 		if err := n.checkAccess(header.Uid, mask); err != nil {
 			return err
 		}

@@ -3,8 +3,6 @@
 package mount
 
 import (
-	"time"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/mount/procfs"
@@ -14,14 +12,14 @@ import (
 type thread struct {
 	reopening  reopening
 	lastLookup resolvedName
+	// pathCall is nil unless the call of the last lookup may continue.
+	pathCall *pathCall
+	scan     statScan
 	// refusedOpcode, unless 0, is that of a call with a conflict, whose repetition has not arrived yet.
 	refusedOpcode uint32
 	// callCount is the number of requests that cannot be a part of a write.
-	callCount uint64
-	// statNodeIDs are the cached names that have had an exact stat since firstStatAt.
-	statNodeIDs  []uint64
+	callCount    uint64
 	repeatedStat reopening
-	firstStatAt  time.Time
 }
 
 type threadTable struct{ procfs.ThreadTable[thread] }

@@ -7,17 +7,20 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // cachedNameTests change a file on the second mount while the kernel has its name, size or pages cached for the first.
@@ -28,7 +31,8 @@ var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"RemovalOfCachedName": testRemovalOfCachedName, "ReusedSnapshotName": testReusedSnapshotName,
 	"RenameDeletesOnlyOtherType": testRenameDeletesOnlyOtherType, "CopyAfterRemoteAppend": testCopyAfterRemoteAppend,
 	"LockExpiresRemovedNames": testLockExpiresRemovedNames, "OpenBesideChangeOfMode": testOpenBesideChangeOfMode,
-	"CopyAfterAppendsOfTwoMounts": testCopyAfterAppendsOfTwoMounts,
+	"CopyAfterAppendsOfTwoMounts": testCopyAfterAppendsOfTwoMounts, "RepeatedCallReadsAgain": testRepeatedCallReadsAgain,
+	"OpenAfterScanIsCurrent": testOpenAfterScanIsCurrent, "ChangeAboveKnownDirectory": testChangeAboveKnownDirectory,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -305,4 +309,86 @@ func testStatAfterListing(t *testing.T, f *fixture) {
 	info, err := f.first.openFile("overwritten", unix.O_PATH).Stat()
 	require.NoError(t, err)
 	require.EqualValues(t, len("in place"), info.Size())
+}
+
+// testRepeatedCallReadsAgain repeats calls with equal registers, which only their lookups tell from one call.
+func testRepeatedCallReadsAgain(t *testing.T, f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	path, err := unix.BytePtrFromString(f.first.getPath("a/b/job"))
+	require.NoError(t, err)
+	openFile := func(flags uintptr) syscall.Errno {
+		descriptor, _, errno := unix.Syscall6(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(path)), flags|unix.O_CLOEXEC, 0o644, 0, 0)
+		if errno == 0 {
+			require.NoError(t, unix.Close(int(descriptor)))
+		}
+		return errno
+	}
+	for _, flags := range []uintptr{unix.O_RDONLY, unix.O_PATH, unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL} {
+		for index := range 6 {
+			isPresent := index%2 == 0
+			expected := map[bool]syscall.Errno{false: unix.ENOENT}
+			if flags&unix.O_EXCL != 0 {
+				expected = map[bool]syscall.Errno{true: unix.EEXIST}
+			}
+			if isPresent {
+				f.PutFile("a/b/job", []byte("queued"))
+			} else {
+				_, err := f.Delete(t.Context(), "a/b/job", client.DeleteOptions{})
+				require.NoError(t, err)
+				f.PutFile("a/b/", nil)
+			}
+			require.Equal(t, expected[isPresent], openFile(flags), "flags %#x, call %d", flags, index)
+		}
+	}
+}
+
+// testOpenAfterScanIsCurrent changes files that a page of the scan has. Only a further stat of that scan may be older.
+func testOpenAfterScanIsCurrent(t *testing.T, f *fixture) {
+	const fileCount = 40
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	getName := func(index int) string { return fmt.Sprintf("frames/%02d", index) }
+	for index := range fileCount {
+		f.PutFile(getName(index), make([]byte, index))
+	}
+	f.PutFile("lock", nil)
+	lock := f.first.openFile("lock", os.O_RDONLY)
+	scanFiles := func() {
+		for index := range fileCount - 5 {
+			require.EqualValues(t, index, f.first.statFile(getName(index)).Size)
+		}
+	}
+	scanFiles()
+	f.PutFile(getName(35), []byte("new"))
+	f.first.requireFile(getName(35), "new")
+	f.first.writeFile(getName(36), "own")
+	require.EqualValues(t, len("own"), f.first.statFile(getName(36)).Size)
+	require.NoError(t, unix.Unlink(f.first.getPath(getName(37))))
+	require.NoFileExists(t, f.first.getPath(getName(37)))
+
+	scanFiles()
+	f.PutFile(getName(38), []byte("locked"))
+	require.NoError(t, lockFile(lock, unix.LOCK_SH))
+	require.EqualValues(t, len("locked"), f.first.statFile(getName(38)).Size)
+}
+
+// testChangeAboveKnownDirectory changes directories that a deeper marker confirms without a read.
+func testChangeAboveKnownDirectory(t *testing.T, f *fixture) {
+	f.second.requireScript("mkdir -p a/b/c; printf first >a/b/c/file")
+	readAfterExpiry := func(expected string) {
+		time.Sleep(tree.CacheTimeout + pollInterval)
+		f.first.requireFile("a/b/c/file", expected)
+	}
+	f.first.requireFile("a/b/c/file", "first")
+	inode := f.first.statFile("a").Ino
+	f.second.requireScript("chmod 700 a")
+	readAfterExpiry("first")
+	require.EqualValues(t, 0o700, f.first.statFile("a").Mode&0o777)
+
+	// The deepest marker keeps its ID, and returns to its path in other directories.
+	f.second.requireScript("mv a old; mkdir -p a/b; mv old/b/c a/b/c; printf other >a/b/sibling")
+	readAfterExpiry("first")
+	require.NotEqual(t, inode, f.first.statFile("a").Ino)
+	f.first.requireFile("a/b/sibling", "other")
 }

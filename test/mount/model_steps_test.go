@@ -35,6 +35,7 @@ func (m *model) runStep() {
 			m.appendRecord, m.beginAppend, m.beginAppend, m.beginMapping, m.beginLockedEdit, m.beginLockedEdit, m.beginLockedEdit,
 			m.beginRemovalInDirectory, m.removeFile, m.renameFile, m.renameDirectory, m.injectFault,
 			m.beginOtherLocks, m.beginOtherLocks, m.saveWithBackups, m.saveWithBackups, m.saveBesidePreview, m.saveAfterDeletion,
+			m.readAfterLookup, m.readAfterLookup,
 		}
 		steps[m.random.IntN(len(steps))](w, m.drawPath())
 	}
@@ -155,6 +156,30 @@ func (m *model) readAfterListing(w *worker, path string) {
 	m.listDirectory(w, path)
 	m.runOnOtherMount(w, path, m.appendRecord, m.appendRecord, m.overwriteFile, m.saveByRename, m.removeFile)
 	m.readFile(w, path)
+}
+
+// readAfterLookup lets an earlier call of w resolve the path. The later open must not use a read of that call.
+func (m *model) readAfterLookup(w *worker, path string) {
+	if m.files[path] == nil || !m.isFree(w, path) {
+		return
+	}
+	opened := m.files[path]
+	m.readFile(w, path)
+	// After an eviction, the lookup reads the directory and the file at once.
+	m.evictNames(w)
+	m.requireCall(w, workerCall{Name: "open", Path: path, Flags: unix.O_PATH})
+	m.runOnOtherMount(w, path, m.appendRecord, m.reloadAndOverwrite)
+	if m.files[path] == opened && m.random.IntN(2) == 0 {
+		m.checkRead(w, path, m.requireCall(w, workerCall{Name: "readResolvedFile"}).Data)
+	} else {
+		m.readFile(w, path)
+	}
+	m.requireCall(w, workerCall{Name: "close"})
+}
+
+func (m *model) evictNames(w *worker) {
+	m.trace = append(m.trace, w.name+": eviction")
+	require.NoError(m.T, unix.Mount("", m.mounts[w.mountIndex].directory, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
 }
 
 // listDirectory also lets the kernel cache the names and sizes.
@@ -505,8 +530,7 @@ func (m *model) injectFault(w *worker, path string) {
 		own.stopProcess(syscall.SIGKILL)
 		m.mounts[w.mountIndex] = m.startModelMount(own.directory, own.cacheDirectory)
 	case 1:
-		m.trace = append(m.trace, w.name+": eviction")
-		require.NoError(m.T, unix.Mount("", own.directory, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
+		m.evictNames(w)
 	default:
 		m.exceedQuota(w, path)
 	}

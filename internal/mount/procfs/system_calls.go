@@ -5,7 +5,6 @@ package procfs
 import (
 	"encoding/binary"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,14 +20,12 @@ const (
 	blockingTimeout, blockingPollInterval = time.Second, 20 * time.Microsecond
 	// maxBufferCount is IOV_MAX, and maxWriteLength the most that Linux writes in one call.
 	maxBufferCount, maxWriteLength = 1024, 0x7ffff000
-	// These are mkdir, symlink and mknod on amd64. Later architectures have only their variants with a descriptor.
-	mkdirNumber, symlinkNumber, mknodNumber = 83, 88, 133
 )
 
-// systemCall is the number and the first arguments of a call.
+// systemCall is the number of a call, and its six arguments with the stack pointer and the instruction pointer.
 type systemCall struct {
 	number    uint64
-	arguments [3]uint64
+	arguments [8]uint64
 }
 
 // readSystemCall returns the call of a thread that waits for the reply to its request.
@@ -61,23 +58,6 @@ func readMemory(threadID uint32, address uint64, size int) []byte {
 	data := make([]byte, size)
 	readCount, _ := memory.ReadAt(data, int64(address)) // The range may cross the end of a mapping.
 	return data[:readCount]
-}
-
-// IsCreatingName reports whether a lookup of name is known to be the last one of a mkdir, symlink or mknod.
-// The kernel does not repeat those calls if that lookup fails.
-func IsCreatingName(threadID uint32, name string) bool {
-	pathIndexes := map[uint64]int{unix.SYS_MKDIRAT: 1, unix.SYS_SYMLINKAT: 2, unix.SYS_MKNODAT: 1}
-	if runtime.GOARCH == "amd64" {
-		pathIndexes[mkdirNumber], pathIndexes[symlinkNumber], pathIndexes[mknodNumber] = 0, 1, 0
-	}
-	call, isKnown := readSystemCall(threadID)
-	pathIndex, isCreation := pathIndexes[call.number]
-	if !isKnown || !isCreation {
-		return false
-	}
-	path := unix.ByteSliceToString(readMemory(threadID, call.arguments[pathIndex], unix.PathMax))
-	names := strings.Split(strings.TrimRight(path, "/"), "/")
-	return slices.Index(names, name) == len(names)-1
 }
 
 // ReadWriteLength returns the number of bytes that a thread has passed to its current write or writev, or 0 if that is unknown.

@@ -175,9 +175,12 @@ func (n *Node) FollowMarker(ctx context.Context, found *Entry) error {
 }
 
 // EnterDirectory precedes an opendir or a chdir, whose node the kernel may have taken from its cache. No later call could correct that.
-func (n *Node) EnterDirectory(ctx context.Context) error {
-	if err := n.ConfirmDirectory(ctx, CurrentVersion); err != nil {
-		return err
+// isResolved means that a lookup of the same system call has found n.
+func (n *Node) EnterDirectory(ctx context.Context, isResolved bool) error {
+	if !isResolved {
+		if err := n.ConfirmDirectory(ctx, CurrentVersion); err != nil {
+			return err
+		}
 	}
 	var version uint64
 	if n.tree.runLocked(func() { version = n.Entry.Version }); n.volume != nil {

@@ -18,6 +18,7 @@ type DirectoryRename struct {
 
 // RecordDirectoryRename needs the mutex.
 func (v *Volume) RecordDirectoryRename(committed DirectoryRename) {
+	v.directoryRenameCount++
 	kept := v.directoryRenames[max(len(v.directoryRenames)+1-maxDirectoryRenames, 0):]
 	v.directoryRenames = append(slices.Clip(kept), committed)
 }

@@ -39,10 +39,15 @@ func (n *Node) ReadName(ctx context.Context, name string, withData bool) (Entry,
 	defer v.PathLock.Release(SharedWeight)
 	var parentPath string
 	var hasMarker bool
-	n.tree.runLocked(func() {
-		child := n.Children[name]
-		parentPath, hasMarker = n.GetPath(), child != nil && child.FileType.IsDir() && child.Entry.IsStored()
-	})
+	n.tree.runLocked(func() { parentPath, hasMarker = n.GetPath(), n.Children[name].hasMarker() })
+	return v.readName(ctx, parentPath, name, hasMarker, withData)
+}
+
+// hasMarker is false for nil. The caller holds the mutex.
+func (n *Node) hasMarker() bool { return n != nil && n.FileType.IsDir() && n.Entry.IsStored() }
+
+// readName takes whether the name was last a directory with a marker.
+func (v *Volume) readName(ctx context.Context, parentPath, name string, hasMarker, withData bool) (Entry, error) {
 	if err := CheckName(parentPath, name, 0); err != nil {
 		return Entry{}, err
 	}

@@ -37,7 +37,8 @@ type Volume struct {
 	// The mutex guards the fields below.
 
 	// directoryRenames are the last ones of this mount, in their order.
-	directoryRenames []DirectoryRename
+	directoryRenames     []DirectoryRename
+	directoryRenameCount uint64
 	// LockedAt is the time of the last grant of a lock, whose holder needs later attributes. cachedNames is in the order of time.
 	LockedAt    time.Time
 	cachedNames []cachedName

@@ -1,0 +1,98 @@
+//go:build linux
+
+package procfs
+
+import (
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// CallKind says what a system call does with the file at its path.
+type CallKind uint8
+
+const (
+	// CallOther also is an open with O_PATH or O_EXCL, for which the kernel sends no open request.
+	CallOther CallKind = iota
+	// CallStat reads attributes.
+	CallStat
+	// CallCreateName is mkdir, symlink or mknod. The kernel does not repeat those if their last lookup fails.
+	CallCreateName
+	// CallOpenToRead opens a file for reading without O_TRUNC, and CallOpenToWrite in any other way.
+	CallOpenToRead
+	CallOpenToWrite
+)
+
+// callLayout has the indexes of a call's arguments. An index that is 0 in any field but pathIndex means that there is none.
+type callLayout struct {
+	kind                               CallKind
+	pathIndex, flagsIndex, targetIndex int
+}
+
+// callLayouts has the calls that every architecture has. architectureLayouts has the others.
+var callLayouts = map[uint64]callLayout{
+	unix.SYS_OPENAT: {pathIndex: 1, flagsIndex: 2}, unix.SYS_EXECVE: {kind: CallOpenToRead},
+	unix.SYS_STATX: {kind: CallStat, pathIndex: 1}, unix.SYS_GETXATTR: {kind: CallStat}, unix.SYS_LGETXATTR: {kind: CallStat},
+	unix.SYS_LISTXATTR: {kind: CallStat}, unix.SYS_LLISTXATTR: {kind: CallStat},
+	unix.SYS_MKDIRAT: {kind: CallCreateName, pathIndex: 1}, unix.SYS_MKNODAT: {kind: CallCreateName, pathIndex: 1},
+	unix.SYS_SYMLINKAT: {kind: CallCreateName, pathIndex: 2}, unix.SYS_RENAMEAT2: {pathIndex: 1, targetIndex: 3},
+	unix.SYS_FACCESSAT: {pathIndex: 1}, unix.SYS_FACCESSAT2: {pathIndex: 1}, unix.SYS_UNLINKAT: {pathIndex: 1},
+	unix.SYS_READLINKAT: {pathIndex: 1}, unix.SYS_FCHMODAT: {pathIndex: 1}, unix.SYS_UTIMENSAT: {pathIndex: 1}, unix.SYS_CHDIR: {},
+}
+
+// PathCall is a system call that resolves a path. Two values are equal only if the thread has passed the same arguments
+// and the same paths, from the same instruction and stack depth.
+type PathCall struct {
+	Kind CallKind
+	// Path is as the program has passed it. TargetPath is empty unless the call is a rename.
+	Path, TargetPath string
+	registers        systemCall
+}
+
+// IsOpen reports whether the kernel sends an open request for the result of the last lookup.
+func (c *PathCall) IsOpen() bool { return c.Kind == CallOpenToRead || c.Kind == CallOpenToWrite }
+
+// ReadPathCall returns the call of a thread that waits for the reply to a lookup or an open. Before Linux 5.7, it can deadlock
+// with an exec from this mount.
+func ReadPathCall(threadID uint32) (call PathCall, isKnown bool) {
+	if call.registers, isKnown = readSystemCall(threadID); !isKnown {
+		return PathCall{}, false
+	}
+	layout, isKnown := callLayouts[call.registers.number]
+	if !isKnown {
+		if layout, isKnown = architectureLayouts[call.registers.number]; !isKnown {
+			return PathCall{}, false
+		}
+	}
+	arguments := &call.registers.arguments
+	if call.Kind, call.Path = layout.kind, readPath(threadID, arguments[layout.pathIndex]); layout.targetIndex != 0 {
+		call.TargetPath = readPath(threadID, arguments[layout.targetIndex])
+	}
+	switch flags := arguments[layout.flagsIndex]; {
+	case layout.flagsIndex == 0 || flags&(unix.O_PATH|unix.O_EXCL) != 0:
+	case flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0:
+		call.Kind = CallOpenToWrite
+	default:
+		call.Kind = CallOpenToRead
+	}
+	return call, call.Path != ""
+}
+
+// readPath touches the next page only if the path continues there, because that may be one of a file on this mount.
+func readPath(threadID uint32, address uint64) string {
+	pageSize := uint64(os.Getpagesize())
+	data := readMemory(threadID, address, int(min(pageSize-address%pageSize, unix.PathMax)))
+	if !slices.Contains(data, 0) {
+		data = readMemory(threadID, address, unix.PathMax)
+	}
+	return unix.ByteSliceToString(data)
+}
+
+// IsCreatingName reports whether a lookup of name is known to be the last one of a CallCreateName.
+func IsCreatingName(threadID uint32, name string) bool {
+	call, _ := ReadPathCall(threadID)
+	names := strings.Split(strings.TrimRight(call.Path, "/"), "/")
+	return call.Kind == CallCreateName && slices.Index(names, name) == len(names)-1
+}

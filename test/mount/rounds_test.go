@@ -1,0 +1,128 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	filesystem "github.com/picoleta/ostraka/internal/mount"
+	"github.com/picoleta/ostraka/internal/mount/tree"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+	"github.com/picoleta/ostraka/internal/testing/traffic"
+)
+
+// startMeteredMount serves the allocation of f from the test's own process.
+func startMeteredMount(t *testing.T, f *clienttest.Fixture) (directory string, _ *traffic.Meter) {
+	connection, isMounted, result := f.Cluster.NewClient(), make(chan struct{}), make(chan error, 1)
+	meter := traffic.NewMeter(connection)
+	config := filesystem.Config{
+		Allocation: f.GetName(), Directory: t.TempDir(), CacheDirectory: t.TempDir(), CacheBytes: filesystem.DefaultCacheBytes,
+		Timeout: filesystem.DefaultTimeout, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), OnMounted: func() { close(isMounted) },
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { result <- filesystem.Run(ctx, connection, config) }()
+	select {
+	case <-isMounted:
+	case err := <-result:
+		skipUnless(t, err)
+	}
+	t.Cleanup(func() {
+		cancel()
+		require.NoError(t, <-result)
+	})
+	return config.Directory, meter
+}
+
+// countRounds omits those that only take the ballot for a write, which are a matter of the protocol.
+func countRounds(counts traffic.Counts) int {
+	return len(slices.DeleteFunc(slices.Clone(counts.Rounds), func(names []string) bool { return slices.Equal(names, []string{"prepare"}) }))
+}
+
+// writeWithoutStat makes no other system call than open, write and close.
+func writeWithoutStat(path, content string) error {
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC|unix.O_CLOEXEC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = unix.Write(descriptor, []byte(content))
+	return cmp.Or(err, unix.Close(descriptor))
+}
+
+// TestRounds is not parallel, because the meter needs an idle process.
+func TestRounds(t *testing.T) {
+	const fileCount = 300
+	requireFUSE(t)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	var prefix string
+	for depth := range 8 {
+		prefix += fmt.Sprint(depth, "/")
+		f.PutFile(prefix, nil)
+	}
+	var puts errgroup.Group
+	puts.SetLimit(50)
+	for index := range fileCount {
+		puts.Go(func() error {
+			_, err := f.PutBytes(t.Context(), fmt.Sprintf("frames/%04d.exr", index), nil, client.PutOptions{})
+			return err
+		})
+	}
+	require.NoError(t, puts.Wait())
+	f.PutFile(prefix+"cut.edl", []byte("first"))
+	f.Cluster.WaitHealthy()
+	directory, meter := startMeteredMount(t, f)
+	path := filepath.Join(directory, prefix, "cut.edl")
+	requireRounds := func(name string, expected int, operation func()) traffic.Counts {
+		t.Helper()
+		// The kernel's names expire.
+		time.Sleep(tree.CacheTimeout + 100*time.Millisecond)
+		counts := meter.Measure(operation)
+		t.Logf("%s: %v", name, counts)
+		require.LessOrEqual(t, countRounds(counts), expected, "%s: %v", name, counts)
+		return counts
+	}
+	readFile := func(expected string) func() {
+		return func() {
+			descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+			require.NoError(t, err)
+			content := make([]byte, len(expected))
+			_, err = unix.Read(descriptor, content)
+			require.NoError(t, cmp.Or(err, unix.Close(descriptor)))
+			require.Equal(t, expected, string(content))
+		}
+	}
+
+	requireRounds("first open", 1, readFile("first"))
+	counts := requireRounds("open of a known path", 1, readFile("first"))
+	require.Less(t, counts.RequestCounts["read"], 4*cluster.DataCount, "it reads the file and the deepest marker, and may hedge")
+	f.PutFile(prefix+"cut.edl", []byte("theirs"))
+	requireRounds("open after another machine's save", 1, readFile("theirs"))
+	requireRounds("stat", 1, func() { require.NoError(t, unix.Stat(path, new(unix.Stat_t))) })
+	requireRounds("overwrite", 2, func() { require.NoError(t, writeWithoutStat(path, "ours")) })
+	requireRounds("save by rename", 4, func() {
+		require.NoError(t, cmp.Or(writeWithoutStat(path+".new", "renamed"), unix.Rename(path+".new", path)))
+	})
+	f.RequireFile(prefix+"cut.edl", []byte("renamed"))
+	// It takes 16 reads of one file, and 2 or 3 pages. Each second of a slow run adds 2.
+	requireRounds("stat of each file", fileCount/4, func() {
+		for index := range fileCount {
+			require.NoError(t, unix.Stat(fmt.Sprintf("%s/frames/%04d.exr", directory, index), new(unix.Stat_t)))
+		}
+	})
+}
