@@ -126,6 +126,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [mount](mount.md) | The mount, with its conflicts, range writes and locks | Current |
 | [mount-exact-names](mount-exact-names.md) | What an exact `stat` would cost on a mount | Current |
 | [mount-packages](mount-packages.md) | The packages of the mount, and their states | Current |
+| [mount-rounds](mount-rounds.md) | One round for each system call on a mount, and pages for many stats | Current |
 | [mount-model-test](mount-model-test.md) | Random calls on two mounts against a model of the manual | Current |
 
 ## Tests and reviews

@@ -28,5 +28,7 @@ One thread uses files of 4 KiB, four directories deep, while another writer chan
 
 ## Decision
 
+[A later change](mount-rounds.md) lets the requests of one call share their reads.
+
 Validated. Exact adds a quorum read for each component of each path, and makes `ls -l` about 70 times as slow.
 What stays up to 1 s old is `stat` of a directory, of an open file, or of [a listed file for a thread that asks about many](bugs/mount-stale-stat-stops-vim-save.md), and the kernel's own `ENOTDIR` and `EISDIR` for such a name.

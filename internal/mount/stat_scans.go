@@ -27,6 +27,8 @@ const (
 	minScanLength = 4
 	// A page has pageSizeFactor times as many names as its scan has had so far.
 	pageSizeFactor = 16
+	// slowPagePenalty is the number of stats without a page after one has expired before its arrival, so that overload adds little work.
+	slowPagePenalty = 32
 )
 
 // statScan is the recent stats of one thread.
@@ -110,10 +112,12 @@ func (f *fileSystem) lookUpInScan(
 	if isExact || f.fillFromPage(page, name, out) {
 		return !isExact, nil
 	}
-	if length < minScanLength {
+	// Another page would not serve a name that a recent one has not served, such as a link.
+	if length < minScanLength || page != nil && page.entries[name] != nil && page.entries[name].GetRemainingTimeout() > 0 {
 		return false, nil
 	}
-	defer f.threads.excludeWait(lookup.threadID, time.Now())
+	startedAt := time.Now()
+	defer f.threads.excludeWait(lookup.threadID, startedAt)
 	page, err := f.readStatPage(ctx, parent, name, min(length*pageSizeFactor, listingPageSize))
 	if err != nil {
 		return false, err
@@ -121,6 +125,9 @@ func (f *fileSystem) lookUpInScan(
 	page.path = parentPath
 	f.threads.UpdateThread(lookup.threadID, func(sender *thread) {
 		sender.scan.pages = append(slices.DeleteFunc(sender.scan.pages, func(kept *statPage) bool { return kept.path == parentPath }), page)
+		if time.Since(startedAt) > tree.CacheTimeout {
+			sender.scan.length = -slowPagePenalty
+		}
 	})
 	return f.fillFromPage(page, name, out), nil
 }

@@ -120,7 +120,8 @@ func (m *model) checkSave(w *worker, path string, file *modelFile, content strin
 }
 
 func (m *model) readFile(w *worker, path string) {
-	if _, t := m.findLocalTask(w, path); t != nil && !t.allowsReads {
+	// A sibling's read of another mount's appends would count for the lock's holder, whose patch then is no conflict.
+	if other, t := m.findLocalTask(w, path); t != nil && (!t.allowsReads || other == w.sibling && t.file != nil && t.file.locker == other) {
 		return
 	}
 	call := workerCall{Name: []string{"readFile", "sendFile"}[m.random.IntN(2)], Path: path}

@@ -63,6 +63,11 @@ func writeWithoutStat(path, content string) error {
 	return cmp.Or(err, unix.Close(descriptor))
 }
 
+// statWithoutRefresh uses the attributes of its lookup even if a slow round has let them expire.
+func statWithoutRefresh(path string) error {
+	return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+}
+
 // TestRounds is not parallel, because the meter needs an idle process.
 func TestRounds(t *testing.T) {
 	const fileCount = 300
@@ -113,16 +118,20 @@ func TestRounds(t *testing.T) {
 	require.Less(t, counts.RequestCounts["read"], 4*cluster.DataCount, "it reads the file and the deepest marker, and may hedge")
 	f.PutFile(prefix+"cut.edl", []byte("theirs"))
 	requireRounds("open after another machine's save", 1, readFile("theirs"))
-	requireRounds("stat", 1, func() { require.NoError(t, unix.Stat(path, new(unix.Stat_t))) })
+	requireRounds("stat", 1, func() { require.NoError(t, statWithoutRefresh(path)) })
 	requireRounds("overwrite", 2, func() { require.NoError(t, writeWithoutStat(path, "ours")) })
+	// The rename begins at the directory, because the kernel may or may not still have the names above it.
+	parent, err := unix.Open(filepath.Dir(path), unix.O_PATH|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Close(parent)) }()
 	requireRounds("save by rename", 4, func() {
-		require.NoError(t, cmp.Or(writeWithoutStat(path+".new", "renamed"), unix.Rename(path+".new", path)))
+		require.NoError(t, cmp.Or(writeWithoutStat(path+".new", "renamed"), unix.Renameat(parent, "cut.edl.new", parent, "cut.edl")))
 	})
 	f.RequireFile(prefix+"cut.edl", []byte("renamed"))
 	// It takes 16 reads of one file, and 2 or 3 pages. Each second of a slow run adds 2.
 	requireRounds("stat of each file", fileCount/4, func() {
 		for index := range fileCount {
-			require.NoError(t, unix.Stat(fmt.Sprintf("%s/frames/%04d.exr", directory, index), new(unix.Stat_t)))
+			require.NoError(t, statWithoutRefresh(fmt.Sprintf("%s/frames/%04d.exr", directory, index)))
 		}
 	})
 }

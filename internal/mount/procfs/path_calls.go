@@ -20,8 +20,9 @@ const (
 	CallStat
 	// CallCreateName is mkdir, symlink or mknod. The kernel does not repeat those if their last lookup fails.
 	CallCreateName
-	// CallOpenToRead opens a file for reading without O_TRUNC, and CallOpenToWrite in any other way.
+	// CallOpenToRead opens a file for reading without O_TRUNC.
 	CallOpenToRead
+	// CallOpenToWrite is any other open.
 	CallOpenToWrite
 )
 
