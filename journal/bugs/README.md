@@ -269,6 +269,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A recovery did not end if stale nodes had registered first](stale-nodes-block-recovery.md)
 - [Stalled downloads held their read-ahead](stalled-downloads.md)
 - [A stalled reader of the log stopped a server](stalled-log-stops-server.md)
+- [A stalled save of a paused writer is replaced without a conflict](stalled-save-is-replaced.md)
 - [The status counted a gateway that refused connections](starting-gateway-counted.md)
 - [A new leader reported a running gateway as down](new-leader-missed-gateway.md)
 - [The status misjudged whether saves work](status-misjudges-saves.md)
