@@ -26,8 +26,8 @@ Switching off any one detector gained nothing, and switching off all five still 
 
 **Detectors add six times the delay that half of the group reports.** One slow member therefore changes nothing, and a paused one reports nothing. No detector is switched off.
 
-**Clients are paced, because a refusal by the node costs almost as much as a read.** Most of a small request's cost is its wake-up, its system calls and TLS. The node reports an interval: the delay above 20 ms, times its active clients over 20.
-The load is the clients over the interval, so the delay settles where that equals the capacity, for any number of clients. Each client gets the same rate, and one below that rate never waits.
+**Clients are paced, because a refusal by the node costs almost as much as a read.** Most of a small request's cost is its wake-up, its system calls and TLS. The node reports an interval: the delay above 20 ms, times its active clients over 10.
+The load is the clients over the interval, so the delay settles where that equals the capacity, for any number of clients. A client below its rate never waits.
 
 **A server with under 48 active clients reports nothing.** Those clients have enough samples of their own, and pacing a single busy client would only remove its batching.
 
@@ -46,7 +46,31 @@ Single runs on a shared machine, with the cluster's cores at a higher priority.
 
 The goodput exceeds the capacity because the ramp stops at a p99 of 1 s, and because a busy node needs fewer wake-ups for each request.
 
+## A farm beside editors
+
+The first rule gave every client the same interval, with a gain half as high. In a second scenario, 1,000 clients read one allocation in closed loops, on 10 nodes with 2 cores. Two editors each made 40 calls a second in an open loop, one of them in that allocation. It showed three faults.
+
+| Fault | Change |
+|---|---|
+| All clients got an interval of 1.6 s within 200 ms, although one round of them took 0.3 s. The nodes then idled, and used 1.3 to 1.5 of their 2 cores | The interval is at most that *cycle*, and one more for each 100 ms of delay |
+| An editor's rate was 8 times the equal share, so a quarter to two thirds of its calls were refused | A client's interval grows with the square root of the clients of its allocation, times those that share its key there. And sequential callers are paced first |
+| Four threads on one client looked like an open loop, and a refusal did not count as the end of a call. A third of the farm's calls were refused | Calls that arrive together are no sign of an open loop. A sequential caller starts after 3 s in any case, unless the delay reaches 0.7 s |
+
+Equal shares for all allocations were not built: the largest project of the studio's mix has 180 of 1,500 clients, and would get the rate of one.
+
 ## What failed
+
+**Bounded workers, with writes first.** A loaded node let reads wait for one of a few turns, fairly by allocation and key, and dropped them after 2 s. Writes passed that queue. The patches are in `experiments/read-queue`.
+
+| Order | Timely operations in 8 s of the simulator, by seed | Real processes, at 3,450 op/s |
+|---|---|---|
+| Arrival | 984, 969, 785 | 1,954 and 857 a second |
+| Writes first | 506, and the collapse returned | 1,000 and 1,269 |
+| Three writes for each read | 675 | |
+| Alternating | 801, 871, 774 | |
+
+The quick writes hid the reads' delay in the mean, so the starved reads hedged and expired. Writers also need reads, to find their base versions. The real runs are within their noise, and the editors' p99 did not improve in them either.
+A worker for each request also lost the shared system call of a connection's replies: the farm opened 4,000 instead of 9,800 files a second. With pacing, the queue is short, and it forms in the kernel and the Go scheduler, before any code could order it.
 
 **An integral term.** In the simulator the interval oscillates, because clients learn it about one interval late. An integrator with a small proportional term should have been smoother. Of 24 settings, the best had 140 and 130 timely operations a second at 2.3 and 4.7 times the capacity, against 131 and 103 at slightly higher rates with the plain rule.
 Most were worse, down to 34, and neighbouring settings differed widely. The late operations were writes with several rounds, and not calls that had waited. The plain rule has no such tuning, and stays. The patch is in `experiments/overload-integral`.

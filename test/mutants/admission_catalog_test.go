@@ -16,6 +16,6 @@ var _ = registerMutants([]mutant{
 		{"base/overload/report.go", "const delayFactor = 6", "const delayFactor = 0"},
 	}},
 	{"calls-are-not-paced", "internal/testing/sim.TestSlownessCreatesNoWork", []edit{
-		{"base/overload/pacer.go", "interval := p.config.GetInterval()", "interval := 0 * p.config.GetInterval()"},
+		{"base/overload/pacer.go", "interval := report.Interval", "interval := 0 * report.Interval"},
 	}},
 })

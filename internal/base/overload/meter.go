@@ -21,49 +21,78 @@ const (
 
 	// targetDelay is the queueing delay above which clients are paced.
 	targetDelay = 20 * time.Millisecond
-	// The interval is the excess delay times the active clients over clientsPerGain. The load is the clients over the interval,
-	// so the delay at which it matches the capacity does not depend on their number.
-	clientsPerGain = 20
+	// Among equal clients, the interval is the excess delay times their number over clientsPerGain. The load is their number
+	// over the interval, so the delay at which it matches the capacity does not depend on that number.
+	clientsPerGain = 10
+	// A cycle is the time in which the server serves each client once. A much longer interval would leave it idle,
+	// so the interval is at most one cycle, and one more for each delayPerCycle.
+	delayPerCycle = 100 * time.Millisecond
 	// baseIntervalLimit ends the pacing soon after an overload. The limit grows with the delay, so that it cannot prevent a balance.
 	baseIntervalLimit   = 1200 * time.Millisecond
 	intervalLimitFactor = 4
 )
 
 // ClientState is a Meter's record of one client. The zero value is a client without a request.
-type ClientState struct{ countedUntil time.Duration }
-
-// Meter derives a server's Report from the delays of its requests. It is safe for concurrent use, and the zero value is ready.
-type Meter struct {
-	code atomic.Uint32
-
-	mutex         sync.Mutex
-	sum           time.Duration
-	weight        int64
-	decayedAt     time.Duration
-	periodEnd     time.Duration
-	clientCount   int
-	previousCount int
+type ClientState struct {
+	countedUntil time.Duration
+	inverseShare atomic.Int64
 }
 
-// GetCode returns the report as of the last sample.
-func (m *Meter) GetCode() Code { return Code(m.code.Load()) }
+// Meter derives a server's reports from the delays of its requests. It is safe for concurrent use, and the zero value is ready.
+type Meter struct {
+	// delay is 0 unless isActive.
+	delay    atomic.Int64
+	isActive atomic.Bool
+	// intervalPerShare times ClientState.inverseShare is the interval.
+	intervalPerShare atomic.Int64
 
-// CountClient precedes the handling of a request. It reports whether AddSample should follow.
-func (m *Meter) CountClient(client *ClientState, now time.Duration) (needsSample bool) {
+	mutex             sync.Mutex
+	sum               time.Duration
+	weight            int64
+	decayedAt         time.Duration
+	periodEnd         time.Duration
+	current, previous census
+}
+
+// IsActive reports whether the server has enough clients for AddSample to have an effect.
+func (m *Meter) IsActive() bool { return m.isActive.Load() }
+
+// GetDelay returns Report.Delay, as of the last request.
+func (m *Meter) GetDelay() time.Duration { return time.Duration(m.delay.Load()) }
+
+// GetCode returns the report for client.
+func (m *Meter) GetCode(client *ClientState) Code {
+	delay := m.GetDelay()
+	if delay == 0 {
+		return 0
+	}
+	interval := time.Duration(m.intervalPerShare.Load() * client.inverseShare.Load())
+	return Report{Delay: delay, Interval: min(interval, baseIntervalLimit+intervalLimitFactor*delay)}.Encode()
+}
+
+// CountClient precedes the handling of a request in flow. Calls for one client must not overlap.
+func (m *Meter) CountClient(client *ClientState, flow Flow, now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if now >= m.periodEnd {
-		if m.previousCount = m.clientCount; now >= m.periodEnd+clientPeriod {
-			m.previousCount = 0
+		if m.previous = m.current; now >= m.periodEnd+clientPeriod {
+			m.previous = census{}
 		}
-		m.clientCount, m.periodEnd = 0, now+clientPeriod
+		m.current, m.periodEnd = census{}, now+clientPeriod
 	}
 	if client.countedUntil != m.periodEnd {
 		client.countedUntil = m.periodEnd
-		m.clientCount++
+		m.current.addClient(flow)
 	}
-	m.updateCode(now)
-	return m.countActiveClients() >= minClientCount
+	larger := &m.current
+	if m.previous.clientCount > larger.clientCount {
+		larger = &m.previous
+	}
+	m.isActive.Store(larger.clientCount >= minClientCount)
+	if m.IsActive() {
+		client.inverseShare.Store(int64(larger.getInverseShare(flow)))
+	}
+	m.updateDelay(now)
 }
 
 // AddSample records the time from the arrival of a request to the end of its handler.
@@ -73,10 +102,8 @@ func (m *Meter) AddSample(delay, now time.Duration) {
 	m.decaySamples(now)
 	m.sum += min(delay, maxSample)
 	m.weight++
-	m.updateCode(now)
+	m.updateDelay(now)
 }
-
-func (m *Meter) countActiveClients() int { return max(m.clientCount, m.previousCount) }
 
 func (m *Meter) decaySamples(now time.Duration) {
 	if count := int64((now - m.decayedAt) / halfLife); count > 0 {
@@ -84,16 +111,15 @@ func (m *Meter) decaySamples(now time.Duration) {
 	}
 }
 
-func (m *Meter) updateCode(now time.Duration) {
+func (m *Meter) updateDelay(now time.Duration) {
 	m.decaySamples(now)
-	var report Report
-	if clientCount := m.countActiveClients(); clientCount >= minClientCount {
-		report.Delay = m.sum / time.Duration(m.weight+priorWeight)
-		report.Interval = min((report.Delay-targetDelay)*time.Duration(clientCount)/clientsPerGain,
-			baseIntervalLimit+intervalLimitFactor*report.Delay)
+	var delay time.Duration
+	if m.IsActive() {
+		delay = m.sum / time.Duration(m.weight+priorWeight)
 	}
-	// The store is rare, so that all cores can share the cache line.
-	if code := uint32(report.Encode()); code != m.code.Load() {
-		m.code.Store(code)
-	}
+	// The weight has each request of the present halfLife, and as much again as one earlier halfLife had.
+	requestTime := (halfLife + now - m.decayedAt) / time.Duration(max(m.weight, 1))
+	cycleLimit := float64(requestTime) * (1 + float64(delay)/float64(delayPerCycle))
+	m.intervalPerShare.Store(min(int64(delay-targetDelay)/clientsPerGain, int64(cycleLimit)))
+	m.delay.Store(int64(delay))
 }

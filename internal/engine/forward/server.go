@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/router"
@@ -75,6 +76,7 @@ func (c *connection) handleWrite(payload []byte, responder rpc.Responder) {
 		responder.Fail(err)
 		return
 	}
+	responder.RecordFlow(overload.Flow{Allocation: request.Allocation.HashSerial(), Key: c.peer.Name})
 	if c.authorizer.HasCachedGrant(c.peer, request.Allocation, api.AccessWrite) {
 		c.serveGrantedWrite(payload, responder)
 		return

@@ -9,6 +9,8 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/forward"
@@ -43,6 +45,9 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	handleBulkFetch := newBulkFetchHandler(s.node, sender)
 	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
+		if kind == wire.KindRead || kind == wire.KindPrepare || kind == wire.KindAccept {
+			recordFlow(responder, payload, peer)
+		}
 		// A vote or a fragment would wait for its sync, and its sender would see only a timeout.
 		needsSync := kind == wire.KindPrepare || kind == wire.KindAccept || kind == wire.KindStage
 		if needsSync && s.disk.store.GetLogStall() != nil {
@@ -77,6 +82,14 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 			}
 		}
 	}, nil
+}
+
+// recordFlow takes a request whose encoding begins with its allocation.
+func recordFlow(responder rpc.Responder, payload []byte, peer security.Peer) {
+	var header wire.WriteHeader
+	if codec.Decode(payload, &header) == nil {
+		responder.RecordFlow(overload.Flow{Allocation: header.Allocation.HashSerial(), Key: peer.Name})
+	}
 }
 
 // sender implements node.Sender for one connection.

@@ -36,8 +36,8 @@ func (e *Environment) GetGroupLoad(group *cluster.Group) overload.Report {
 // NewPacer returns one for this process's calls to a group.
 func (e *Environment) NewPacer(id cluster.GroupID) *overload.Pacer {
 	return overload.NewPacer(overload.PacerConfig{
-		GetInterval: func() time.Duration { return e.GetGroupLoad(e.Directory.GetGroup(id)).Interval },
-		GetElapsed:  e.Clock.GetElapsed, Random: e.Random,
+		GetReport:  func() overload.Report { return e.GetGroupLoad(e.Directory.GetGroup(id)) },
+		GetElapsed: e.Clock.GetElapsed, Random: e.Random,
 		Schedule: func(delay time.Duration, task func()) { e.Clock.AfterFunc(delay, task) },
 	})
 }

@@ -31,9 +31,9 @@ func (p *process) runRequest(sender *process, handle func()) {
 	cpu.requestCount++
 	cpu.busyUntil = max(cpu.busyUntil, arrivedAt) + cpu.requestCost
 	p.AfterFunc(cpu.busyUntil-arrivedAt, func() {
-		if now := p.GetElapsed(); cpu.meter.CountClient(cpu.clients[sender], now) {
-			cpu.meter.AddSample(now-arrivedAt, now)
-		}
+		now := p.GetElapsed()
+		cpu.meter.CountClient(cpu.clients[sender], sender.flow, now)
+		cpu.meter.AddSample(now-arrivedAt, now)
 		handle()
 	})
 }
@@ -43,7 +43,7 @@ func (c *call) attachLoadReport(delay time.Duration) {
 	if c.server.cpu == nil {
 		return
 	}
-	p, code := c.sender, c.server.cpu.meter.GetCode()
+	p, code := c.sender, c.server.cpu.meter.GetCode(c.server.cpu.clients[c.sender])
 	p.AfterFunc(delay, func() {
 		if c.target.gateway != 0 {
 			p.gatewayLoad.GetPeer(c.target.gateway).RecordReport(code, p.GetElapsed())

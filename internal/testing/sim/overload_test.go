@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -23,6 +24,8 @@ const (
 	goodputLatency   = time.Second
 )
 
+var errNotAdmitted = errors.New("the pacer has refused the call")
+
 type pacedClient struct {
 	*client
 	pacer *overload.Pacer
@@ -41,6 +44,19 @@ type phaseOutcome struct {
 	// timelyCount operations have succeeded within goodputLatency. failureCount omits those that a pacer has refused.
 	timelyCount, lateCount, refusalCount, failureCount, requestCount int
 	slowest                                                          time.Duration
+}
+
+func (o *phaseOutcome) recordResult(latency time.Duration, err error) {
+	switch o.slowest = max(o.slowest, latency); {
+	case errors.Is(err, errNotAdmitted):
+		o.refusalCount++
+	case err != nil:
+		o.failureCount++
+	case latency > goodputLatency:
+		o.lateCount++
+	default:
+		o.timelyCount++
+	}
 }
 
 func (o *phaseOutcome) getRequestsPerSuccess() float64 {
@@ -67,6 +83,7 @@ func startOverloadScenario(s *simulation) *overloadScenario {
 		p.startRouter(wire.Home{})
 		// Low serials have far more clients than the rest.
 		model := s.allocations[s.random.IntN(1+s.random.IntN(len(s.allocations)))]
+		p.flow = overload.Flow{Allocation: model.id.HashSerial(), Key: p.name}
 		scenario.clients = append(scenario.clients, pacedClient{p.newRoutedClient(model), p.env.NewPacer(model.id.Group)})
 	}
 	return scenario
@@ -84,31 +101,31 @@ func (o *overloadScenario) countRequests() (count int) {
 func (o *overloadScenario) runPhase(rate int, duration time.Duration) phaseOutcome {
 	o.phase = &phaseOutcome{requestCount: -o.countRequests()}
 	for end := o.clock.GetElapsed() + duration; o.clock.GetElapsed() < end; {
-		o.startOperation(drawElement(o.simulation, o.clients...))
+		o.startOperation(drawElement(o.simulation, o.clients...), o.drawChance(4), nil)
 		o.clock.Advance(time.Duration(o.random.ExpFloat64() * float64(time.Second) / float64(rate)))
 	}
 	o.phase.requestCount += o.countRequests()
 	return *o.phase
 }
 
-func (o *overloadScenario) startOperation(c pacedClient) {
+// startOperation counts the operation in o.phase, unless it has onEnd.
+func (o *overloadScenario) startOperation(c pacedClient, isWrite bool, onEnd func(error)) {
 	startedAt := o.clock.GetElapsed()
-	recordResult := func(err error) {
+	if onEnd == nil {
+		onEnd = func(err error) { o.phase.recordResult(o.clock.GetElapsed()-startedAt, err) }
+	}
+	endStep := func(err error) {
 		c.pacer.RecordEnd()
-		latency := o.clock.GetElapsed() - startedAt
-		o.phase.slowest = max(o.phase.slowest, latency)
-		o.phase.failureCount += countTrue(err != nil)
-		o.phase.timelyCount += countTrue(err == nil && latency <= goodputLatency)
-		o.phase.lateCount += countTrue(err == nil && latency > goodputLatency)
+		onEnd(err)
 	}
 	run := func(isAdmitted bool) {
 		switch {
 		case !isAdmitted:
-			o.phase.refusalCount++
-		case o.drawChance(4):
-			c.submitWrite(c.newInlinePut(o.drawPath()), func(_ history.Result, err error) { recordResult(err) })
+			onEnd(errNotAdmitted)
+		case isWrite:
+			c.submitWrite(c.newInlinePut(o.drawPath()), func(_ history.Result, err error) { endStep(err) })
 		default:
-			c.startRead(history.Query{Kind: history.QueryFile, Path: o.drawPath()}, func(_ *coordinator.ReadResult, err error) { recordResult(err) })
+			c.startRead(history.Query{Kind: history.QueryFile, Path: o.drawPath()}, func(_ *coordinator.ReadResult, err error) { endStep(err) })
 		}
 	}
 	if c.pacer.TryAdmit() {
@@ -154,5 +171,31 @@ func TestPausedProcessesFailNoCallInOverload(t *testing.T) {
 		t.Logf("healthy %+v, faulty %+v", healthy, faulty)
 		require.Zero(t, faulty.failureCount)
 		require.GreaterOrEqual(t, faulty.timelyCount, healthy.timelyCount*2/3)
+	})
+}
+
+// All clients but one read in closed loops. That one's open loop is several times their share.
+func TestFarmIsSlowedAndNoCallIsRefused(t *testing.T) {
+	const editorRate, seconds = 20, 6
+	runOverloadScenario(t, func(o *overloadScenario) {
+		for _, m := range o.machines[1:] {
+			m.process.cpu.requestCost = time.Millisecond
+		}
+		var farm phaseOutcome
+		for _, c := range o.clients[1:] {
+			var repeatRead func(error)
+			repeatRead = func(err error) {
+				farm.recordResult(0, err)
+				o.startOperation(c, false, repeatRead)
+			}
+			o.clock.AfterFunc(o.drawDuration(time.Second), func() { o.startOperation(c, false, repeatRead) })
+		}
+		o.clients = o.clients[:1]
+		o.runPhase(editorRate, 3*time.Second)
+		farm.timelyCount = 0
+		editor := o.runPhase(editorRate, seconds*time.Second)
+		t.Logf("farm %+v, editor %+v", farm, editor)
+		require.Zero(t, farm.refusalCount+farm.failureCount+editor.refusalCount+editor.failureCount+editor.lateCount)
+		require.GreaterOrEqual(t, farm.timelyCount, seconds*850)
 	})
 }

@@ -66,6 +66,7 @@ type process struct {
 
 	// cpu is nil unless requests take time.
 	cpu         *limitedCPU
+	flow        overload.Flow
 	gatewayLoad overload.Tracker[cluster.GatewayID]
 }
 

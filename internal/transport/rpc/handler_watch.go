@@ -35,12 +35,12 @@ type handlerWatch struct {
 
 // burst is the state of a connection's reader, which alone uses it.
 type burst struct {
-	element *list.Element // nil between bursts
-	client  overload.ClientState
-	// arrivedAt is the arrival of the first request, if isSampled.
-	arrivedAt time.Duration
+	element   *list.Element // nil between bursts
 	startedAt time.Duration
-	isSampled bool
+	client    overload.ClientState
+	// isCounted follows the first RecordFlow. arrivedAt is the arrival of that request, if isSampled.
+	isCounted, isSampled bool
+	arrivedAt            time.Duration
 }
 
 // handlerCall describes the running call of a connection's handler. The connection's mutex guards it.
@@ -77,15 +77,25 @@ func (w *handlerWatch) beginBurst(c *serverConnection) {
 	if b.element != nil {
 		return
 	}
-	b.startedAt = getElapsed()
-	// The other classes queue by design.
-	if b.isSampled = c.queue.class == wire.ClassForeground && w.meter.CountClient(&b.client, b.startedAt); b.isSampled {
-		b.arrivedAt = b.startedAt - c.stream.socket.GetInputAge()
-	}
+	b.startedAt, b.isCounted, b.isSampled = getElapsed(), false, false
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	b.element = w.handling.PushBack(c)
 	w.setAlarm()
+}
+
+// RecordFlow counts the request towards the server's load. Only the handler may call it, before it serves the request.
+func (r Responder) RecordFlow(flow overload.Flow) {
+	c := r.connection
+	b, meter := &c.burst, &c.watch.meter
+	// The other classes queue by design.
+	if b.isCounted || c.queue.class != wire.ClassForeground {
+		return
+	}
+	meter.CountClient(&b.client, flow, b.startedAt)
+	if b.isCounted, b.isSampled = true, meter.IsActive(); b.isSampled {
+		b.arrivedAt = b.startedAt - c.stream.socket.GetInputAge()
+	}
 }
 
 // endBurst precedes each system call of the reader, and its end.
@@ -126,7 +136,7 @@ func (w *handlerWatch) checkHandlers() {
 	w.setAlarm()
 	w.mutex.Unlock()
 	// Clients allow for the reported delay, so handlers that merely wait for each other need no notices.
-	interval := noticeInterval + w.meter.GetCode().Decode().GetAllowance()/2
+	interval := noticeInterval + overload.Report{Delay: w.meter.GetDelay()}.GetAllowance()/2
 	for _, c := range connections {
 		c.checkHandler(interval)
 	}

@@ -26,6 +26,7 @@ func TestSlowPeerHasOneUnansweredPing(t *testing.T) {
 func TestRepliesReportTheDelayOfManyClients(t *testing.T) {
 	const clientCount, handlingTime = 100, 50 * time.Millisecond
 	f := startFixture(t, func(kind wire.Kind, payload []byte, responder Responder) {
+		responder.RecordFlow(overload.Flow{})
 		time.Sleep(handlingTime)
 		serveEcho(kind, payload, responder)
 	})

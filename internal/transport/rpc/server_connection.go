@@ -176,7 +176,7 @@ func (c *serverConnection) waitForCapacity() error {
 }
 
 func (c *serverConnection) makeReplyHeader(callID uint64) header {
-	return header{frameType: frameReply, code: uint8(c.watch.meter.GetCode()), callID: callID}
+	return header{frameType: frameReply, code: uint8(c.watch.meter.GetCode(&c.burst.client)), callID: callID}
 }
 
 func (c *serverConnection) finishRequest(r Responder, h header, value codec.Value) {
