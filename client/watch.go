@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// The pause between two reads of a watch doubles while there is no new version.
+	// The least time between two reads of a watch doubles while there is no new version. Members mostly let it wait for longer.
 	minWatchInterval = 10 * time.Millisecond
 	maxWatchInterval = 250 * time.Millisecond
 	// watchTimeout is how long a watch waits for a quorum: in effect, until its context ends.
@@ -53,15 +53,17 @@ func (a *Allocation) ResumeWatch(ctx context.Context, prefix, position string) i
 	return func(yield func(Event, error) bool) {
 		w := watcher{handle: a.getHandle()}
 		err := w.resolvePosition(ctx, position)
+		waiter := w.handle.NewChangeWaiter(w.allocation, prefix)
 		for err == nil {
-			var entries []history.LogEntry
-			entries, err = w.waitForBatches(ctx, prefix)
-			for index := range entries {
-				for _, event := range listEvents(&entries[index], prefix) {
-					if event.Position = fmt.Sprint(event.Version, "@", w.allocation); !yield(event, nil) {
-						return
-					}
+			var events []Event
+			events, err = w.readEvents(ctx, prefix)
+			for _, event := range events {
+				if event.Position = fmt.Sprint(event.Version, "@", w.allocation); !yield(event, nil) {
+					return
 				}
+			}
+			if err == nil && len(events) == 0 && w.interval > 0 {
+				w.version = waiter.WaitForChange(ctx, w.version)
 			}
 		}
 		yield(Event{}, a.wrapError("watch", prefix, err))
@@ -73,8 +75,10 @@ type watcher struct {
 	handle     *engine.Handle
 	allocation cluster.AllocationID
 	// version is the last one that was read.
-	version  uint64
+	version uint64
+	// interval follows readAt before the next read. It is 0 while the log has further pages.
 	interval time.Duration
+	readAt   time.Time
 }
 
 // resolvePosition takes VERSION or VERSION@ALLOCATION_ID.
@@ -106,32 +110,33 @@ func (w *watcher) runQuery(ctx context.Context, query history.Query) (*history.A
 	return result.Answer, nil
 }
 
-// waitForBatches returns the next committed batches, with at least their changes of prefix.
-func (w *watcher) waitForBatches(ctx context.Context, prefix string) ([]history.LogEntry, error) {
-	for wait.Sleep(ctx, w.interval) {
-		answer, err := w.runQuery(ctx, history.Query{
-			Kind: history.QueryLog, AtVersion: true, Version: w.version + 1, Limit: logPageSize, Path: prefix, WithoutAttributes: true,
-		})
-		if err != nil {
-			return nil, err
-		}
-		entries, lastOmittedVersion := answer.Log, answer.Version
-		if len(entries) > 0 {
-			lastOmittedVersion = entries[0].Batch.Version - 1
-		}
-		if err := w.skipVersions(ctx, lastOmittedVersion); err != nil {
-			return nil, err
-		}
-		if len(entries) == 0 {
-			w.interval = min(max(2*w.interval, minWatchInterval), maxWatchInterval)
-			continue
-		}
-		if w.version, w.interval = entries[len(entries)-1].Batch.Version, minWatchInterval; answer.Truncated {
-			w.interval = 0
-		}
-		return entries, nil
+// readEvents returns those of the next page of committed batches.
+func (w *watcher) readEvents(ctx context.Context, prefix string) (events []Event, err error) {
+	if !wait.Sleep(ctx, max(w.interval-time.Since(w.readAt), 0)) {
+		return nil, ctx.Err()
 	}
-	return nil, ctx.Err()
+	answer, err := w.runQuery(ctx, history.Query{
+		Kind: history.QueryLog, AtVersion: true, Version: w.version + 1, Limit: logPageSize, Path: prefix, WithoutAttributes: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries, lastOmittedVersion := answer.Log, answer.Version
+	if len(entries) > 0 {
+		lastOmittedVersion = entries[0].Batch.Version - 1
+	}
+	if err := w.skipVersions(ctx, lastOmittedVersion); err != nil {
+		return nil, err
+	}
+	w.interval, w.readAt = min(max(2*w.interval, minWatchInterval), maxWatchInterval), time.Now()
+	for index := range entries {
+		events = append(events, listEvents(&entries[index], prefix)...)
+		w.version, w.interval = entries[index].Batch.Version, minWatchInterval
+	}
+	if answer.Truncated {
+		w.interval = 0
+	}
+	return events, nil
 }
 
 // skipVersions advances to lastVersion, up to which the log is pruned or precedes the key's grant. It fails if that may skip a change.

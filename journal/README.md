@@ -24,6 +24,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [durability-at-commit](durability-at-commit.md) | Confirm seven holders of each stripe before each attempt | Current |
 | [handover](handover.md) | A drained member hands over its whole state | Current |
 | [overload-collapse](overload-collapse.md) | Replies report the queueing delay, which scales all failure detectors and paces the clients | Current |
+| [watches](watches.md) | Members tell a watcher when to read the log | Current |
 | [lone-requests](lone-requests.md) | One timer descriptor for each server watches its handlers | Current |
 | [recovery-congestion](recovery-congestion.md) | A window for each group limits recoveries | Current |
 | [collection](collection.md) | Committed prunes free space, by ages in uptime | Superseded in part by [pruning.md](pruning.md), for the conditions of a prune and the ages of versions |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 	"github.com/picoleta/ostraka/test/harness"
 )
@@ -79,6 +85,7 @@ func TestWatchReportsEachCommittedChangeOnceDuringFaults(t *testing.T) {
 	require.Equal(t, expectedVersions, actualVersions)
 	require.Len(t, events, len(expectedVersions))
 
+	requireIdleWatchDoesNotPoll(t, c, allocation)
 	c.MustRun("mv", "film/frames", "film/done")
 	for _, since := range []any{events[len(events)-2].Position, events[len(events)-2].Version} {
 		resumed := startWatch(t, c, "film/frames/", since)("done/")
@@ -86,6 +93,49 @@ func TestWatchReportsEachCommittedChangeOnceDuringFaults(t *testing.T) {
 		require.Equal(t, []string{"rename-prefix", "frames/"}, []string{resumed[1].Kind, resumed[1].Source})
 	}
 	requireWatchFailsAfterPrune(t, allocation)
+}
+
+type readCounter struct {
+	wire.Transport
+	readCount atomic.Int64
+}
+
+func (r *readCounter) Call(node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	if request.GetKind() == wire.KindRead {
+		r.readCount.Add(1)
+	}
+	r.Transport.Call(node, class, request, reply, done)
+}
+
+// A watcher that polls sends at least six reads for each batch of another path.
+func requireIdleWatchDoesNotPoll(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation) {
+	const batchCount = 100
+	version, err := allocation.GetVersion(t.Context())
+	require.NoError(t, err)
+	watcher, counter := c.NewClient(), new(readCounter)
+	(*engine.Engine)(watcher).WrapTransports(
+		func(inner wire.Transport) wire.Transport { counter.Transport = inner; return counter },
+		func(inner router.GatewayCaller) router.GatewayCaller { return inner })
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.ConvergenceTimeout)
+	defer cancel()
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		for range batchCount {
+			_, err := allocation.PutBytes(ctx, "other", nil, client.PutOptions{})
+			assert.NoError(t, err)
+			time.Sleep(10 * time.Millisecond)
+		}
+		_, err := allocation.PutBytes(ctx, "idle/last", nil, client.PutOptions{})
+		assert.NoError(t, err)
+	})
+	for event, err := range watcher.Allocation("film").Watch(ctx, "idle/", version) {
+		require.NoError(t, err)
+		require.Equal(t, "idle/last", event.Path)
+		break
+	}
+	t.Logf("the watcher has sent %d reads", counter.readCount.Load())
+	require.Less(t, counter.readCount.Load(), int64(3*batchCount))
 }
 
 func requireWatchFailsAfterPrune(t *testing.T, allocation *client.Allocation) {

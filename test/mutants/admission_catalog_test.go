@@ -18,4 +18,7 @@ var _ = registerMutants([]mutant{
 	{"calls-are-not-paced", "internal/testing/sim.TestSlownessCreatesNoWork", []edit{
 		{"base/overload/pacer.go", "interval := report.Interval", "interval := 0 * report.Interval"},
 	}},
+	{"watch-skips-pruned-batches", "internal/node/node.TestWatchSkipsNoPrunedBatch", []edit{
+		{"node/node/watch.go", "batch.Version > version+1 || ", ""},
+	}},
 })

@@ -167,6 +167,8 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 		return n.serveFetchHistory(sender, request, responder, a)
 	case *wire.RelayHistory:
 		return n.serveRelayHistory(request, sender.GetRights(request.Allocation), responder)
+	case *wire.Watch:
+		return n.serveWatch(request, sender.GetRights(request.Allocation), responder, a)
 	case *wire.Inspect:
 		return n.serveInspect(request, responder, a)
 	default:

@@ -161,6 +161,7 @@ func (n *Node) unlockReplica(entry *cacheEntry) {
 	if summary := inventory.Summarize(entry.replica.GetHeader()); summary != entry.summary {
 		if summary.Committed.Version != entry.summary.Committed.Version {
 			n.collector.ObserveReplica(entry.allocation, entry.replica.GetHeader())
+			n.notifyWatches(entry.allocation)
 		}
 		entry.summary = summary
 		n.repairer.ObserveReplica(entry.allocation, &entry.summary)

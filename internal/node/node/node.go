@@ -67,6 +67,7 @@ type Node struct {
 	reservations        reservations
 	deferralBudget      deferralBudget
 	runReads            runReads
+	watches             watchTable
 }
 
 // Start returns a node that serves only its peers' repair until it has compared
@@ -89,6 +90,7 @@ func Start(config Config) *Node {
 	if n.diskQueue == nil {
 		n.diskQueue = func(_ TaskClass, task func()) { n.env.Clock.AfterFunc(0, task) }
 	}
+	n.watches.feeds = map[cluster.AllocationID]*watchFeed{}
 	n.stops.loadEpochs(n.store)
 	n.repairer = repair.New(config.Config, n)
 	n.collector = gc.New(config.Config, config.Collection, n, n.repairer)

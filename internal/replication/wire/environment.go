@@ -50,7 +50,7 @@ const (
 	ClassForeground TrafficClass = iota // metadata and inline fragments
 	ClassBulk                           // fragments of staged blobs
 	ClassRepair                         // background traffic
-	ClassProbe                          // the failure detector of package router
+	ClassProbe                          // the failure detector of package router, and watches
 )
 
 // Health is the transport's present estimate of a node. It affects only latency, never safety.

@@ -52,6 +52,8 @@ const (
 
 	KindFetchClientWrite Kind = 66
 	KindHandOverAttempts Kind = 67
+
+	KindWatch Kind = 120
 )
 
 // messages is the table of all requests between processes. The row of an unknown kind is zero.
@@ -103,4 +105,6 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindFetchClientWrite: describe[FetchClientWrite, FetchClientWriteReply]("fetch_client_write",
 		ServiceHome, AccessGateway, CategoryUnmeasured),
 	KindHandOverAttempts: describe[HandOverAttempts, StatusReply]("hand_over_attempts", ServiceHome, AccessGateway, CategoryUnmeasured),
+
+	KindWatch: describe[Watch, WatchReply]("watch", ServiceReplica, AccessRead, CategoryUnmeasured),
 }

@@ -97,8 +97,8 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 		c.health.endSilence()
 	}
 	allowance := c.peer.getAllowance(now)
-	if c.health.recordInterval(interval, c.peer.pool.getSilenceLimit(now)+allowance, isDialing) {
-		// The server may be delaying its replies on purpose, but it answers a ping at once.
+	if c.health.recordInterval(interval, c.peer.pool.getSilenceLimit(now)+allowance, isDialing) && c.class != wire.ClassProbe {
+		// The server may be delaying its replies on purpose, but it answers a ping at once. Probes and watches have their own timeouts.
 		c.sendPingLocked()
 	}
 	// On a saturated link, silence says nothing about a connection. Repair can wait for its timeout.
