@@ -56,7 +56,42 @@ The first rule gave every client the same interval, with a gain half as high. In
 | An editor's rate was 8 times the equal share, so a quarter to two thirds of its calls were refused | A client's interval grows with the square root of the clients of its allocation, times those that share its key there. And sequential callers are paced first |
 | Four threads on one client looked like an open loop, and a refusal did not count as the end of a call. A third of the farm's calls were refused | Calls that arrive together are no sign of an open loop. A sequential caller starts after 3 s in any case, unless the delay reaches 0.7 s |
 
+Single runs of 5 s, on a machine with a load average over 200. The farm and the editors share one key. The idle editors' p99 is 2 to 9 ms.
+
+| The farm's calls | Its op/s | Editor in its allocation: open; save p99 | In another |
+|---|---|---|---|
+| 1,000 stats | 2,164 | 81; 151 ms | 77; 113 ms |
+| 4,000 opens | 3,948 | 438; 413 ms, and half refused | 314; 260 ms |
+| 1,000 saves | 5,956 | 31; 215 ms | 25; 43 ms |
+
+None of the farm's calls failed. With release 0.2.0, in another run on a million files, the opens gave the first editor a p99 of 9 s, and 148 saves a second succeeded.
+The target of three times the idle p99 is missed. The delay settles at 20 to 100 ms, because a client learns its interval one interval late. A lower target would pace clients on machines that are merely noisy.
+An editor with the farm's own key and allocation is still refused when the delay is high, because nothing tells it from the farm.
+
 Equal shares for all allocations were not built: the largest project of the studio's mix has 180 of 1,500 clients, and would get the rate of one.
+
+## A pause of all nodes
+
+With all nodes and gateways stopped for 1.5 s at half the capacity, no report can warn the clients. They began 2,300 trial dials, and the cluster needed 4.8 s to recover. After 6 s, their connections had timed out: 14,000 handshakes, and 11.7 s.
+
+- **Trial dials have a budget:** two at once, one more each second, and two more for each that succeeds. Dropped connections are thus replaced within a few round trips, and a stalled cluster gets few dials.
+- **The interval grows by at most half of the overload's duration.** The first replies after a pause reported a delay of 1.5 s and an interval of 5.5 s, and a client that waits gets no newer report.
+
+With both changes, the recoveries took 3.5 and 7.1 s, with about 650 and 9,000 handshakes. The two were not measured apart. At twice the capacity, a paused node, a dead one and a paused gateway left the goodput at 1,598 instead of 1,558.
+
+The design had one budget for hedges, dials, bypasses and recoveries. Only the dials needed it. A client with a call every two seconds always has its first tokens, so a budget limits none of its hedges, and an empty one would delay the detection of a paused member.
+In the simulator at four times the capacity, an operation sends 4.2 first reads, against 6.9 when idle, and probes are under 2% of all requests.
+
+## One allocation on all members and cores
+
+Reads asked the six members with data fragments, and each evaluated its queries under the replica's lock.
+
+| Change | Measured by itself |
+|---|---|
+| While the members report any delay, each client reads from its own six | The simulator's farm reads 1,570 instead of 960 files a second. An idle cluster still needs no decoding, and no further connections |
+| A read evaluates its query after it has released the lock, and a commit waits for it | `BenchmarkReadOfOneAllocation` on 4 shared cores: 8.7 and 6.5 µs for each read, instead of 11.6 and 13.5. The target of three times is missed |
+
+A snapshot for each read was not built: it takes the store's exclusive lock and clones its newest memtable.
 
 ## What failed
 

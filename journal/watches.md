@@ -23,6 +23,8 @@ A watcher asks three members, so two that hang or lag delay nothing. Four would 
 
 In `TestWatchReportsEachCommittedChangeOnceDuringFaults`, a watcher sent 22 reads while 100 batches changed another path and one changed its own.
 
+With 100 watchers beside 40 saves a second, the nodes received no request of theirs in 5 s. Each sends about 9 in 12 s, so the mean is 75 a second by arithmetic.
+
 ## What remains
 
 Each event still costs each of its watchers a quorum read. A thousand watchers of one busy prefix would need the buffer.

@@ -21,4 +21,7 @@ var _ = registerMutants([]mutant{
 	{"watch-skips-pruned-batches", "internal/node/node.TestWatchSkipsNoPrunedBatch", []edit{
 		{"node/node/watch.go", "batch.Version > version+1 || ", ""},
 	}},
+	{"commit-passes-a-running-read", "internal/node/node.TestReadsRunTogetherAndCommitWaitsForThem", []edit{
+		{"node/node/concurrent_read.go", "e.readers.Lock()\n\tdefer e.readers.Unlock()", ""},
+	}},
 })

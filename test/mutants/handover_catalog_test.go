@@ -19,8 +19,7 @@ var _ = registerMutants([]mutant{
 		{hostFile, "	t.epochs.Store(&epochs)\n}", "	clear(epochs)\n	t.epochs.Store(&epochs)\n}"},
 	}},
 	{"handover-stopped-answers-reads", simulatorTest, []edit{
-		{"node/node/read.go", "n.lockReplica(request.Allocation, 0, a)\n\tif status != wire.StatusOK {\n\t\treturn status\n\t}\n\t// A reader",
-			"n.lockMemberOrIncoming(request.Allocation, 0, a)\n\tif status != wire.StatusOK {\n\t\treturn status\n\t}\n\t// A reader"},
+		{"node/node/read.go", "n.lockBesideReaders(", "n.lockMemberOrIncoming("},
 	}},
 	{"handover-omits-tail", simulatorTest, []edit{{installFile, "if batch.GetParent() == r.GetHead() {", "if false {"}}},
 	{"handover-omits-certificate", simulatorTest, []edit{

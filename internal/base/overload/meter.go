@@ -28,6 +28,7 @@ const (
 	// so the interval is at most one cycle, and one more for each delayPerCycle.
 	delayPerCycle = 100 * time.Millisecond
 	// baseIntervalLimit ends the pacing soon after an overload. The limit grows with the delay, so that it cannot prevent a balance.
+	// It also grows with at most half of the overload's duration, because a burst or a pause leaves a long delay and no lasting load.
 	baseIntervalLimit   = 1200 * time.Millisecond
 	intervalLimitFactor = 4
 )
@@ -44,12 +45,14 @@ type Meter struct {
 	delay    atomic.Int64
 	isActive atomic.Bool
 	// intervalPerShare times ClientState.inverseShare is the interval.
-	intervalPerShare atomic.Int64
+	intervalPerShare, intervalLimit atomic.Int64
 
-	mutex             sync.Mutex
-	sum               time.Duration
-	weight            int64
-	decayedAt         time.Duration
+	mutex     sync.Mutex
+	sum       time.Duration
+	weight    int64
+	decayedAt time.Duration
+	// unloadedAt is the last time at which the delay was below targetDelay.
+	unloadedAt        time.Duration
 	periodEnd         time.Duration
 	current, previous census
 }
@@ -60,6 +63,14 @@ func (m *Meter) IsActive() bool { return m.isActive.Load() }
 // GetDelay returns Report.Delay, as of the last request.
 func (m *Meter) GetDelay() time.Duration { return time.Duration(m.delay.Load()) }
 
+// RefreshDelay is GetDelay for a server that may have been idle.
+func (m *Meter) RefreshDelay(now time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.updateDelay(now)
+	return m.GetDelay()
+}
+
 // GetCode returns the report for client.
 func (m *Meter) GetCode(client *ClientState) Code {
 	delay := m.GetDelay()
@@ -67,7 +78,7 @@ func (m *Meter) GetCode(client *ClientState) Code {
 		return 0
 	}
 	interval := time.Duration(m.intervalPerShare.Load() * client.inverseShare.Load())
-	return Report{Delay: delay, Interval: min(interval, baseIntervalLimit+intervalLimitFactor*delay)}.Encode()
+	return Report{Delay: delay, Interval: min(interval, time.Duration(m.intervalLimit.Load()))}.Encode()
 }
 
 // CountClient precedes the handling of a request in flow. Calls for one client must not overlap.
@@ -121,5 +132,9 @@ func (m *Meter) updateDelay(now time.Duration) {
 	requestTime := (halfLife + now - m.decayedAt) / time.Duration(max(m.weight, 1))
 	cycleLimit := float64(requestTime) * (1 + float64(delay)/float64(delayPerCycle))
 	m.intervalPerShare.Store(min(int64(delay-targetDelay)/clientsPerGain, int64(cycleLimit)))
+	if delay < targetDelay {
+		m.unloadedAt = now
+	}
+	m.intervalLimit.Store(int64(baseIntervalLimit + min(intervalLimitFactor*delay, (now-m.unloadedAt)/2)))
 	m.delay.Store(int64(delay))
 }

@@ -66,6 +66,13 @@ func TestMeterForgetsAPause(t *testing.T) {
 	require.Zero(t, serveClients(&m, 1, 0, 3*time.Second))
 }
 
+func TestPauseGivesAShortInterval(t *testing.T) {
+	var m Meter
+	serveClients(&m, 500, 0, 0)
+	report := serveClients(&m, 2000, time.Minute, 2*time.Second)
+	require.Equal(t, Report{Delay: 1500 * time.Millisecond, Interval: 1500 * time.Millisecond}, report)
+}
+
 func TestMinorityOfLoadedServersIsNoLoadOfTheGroup(t *testing.T) {
 	var tracker Tracker[int]
 	keys, loaded := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, Report{Delay: 200 * time.Millisecond, Interval: 2 * time.Second}

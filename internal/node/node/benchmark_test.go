@@ -173,6 +173,25 @@ func BenchmarkRead(b *testing.B) {
 	load.measureRequests(b)
 }
 
+// BenchmarkReadOfOneAllocation opens random files of one allocation from each core.
+func BenchmarkReadOfOneAllocation(b *testing.B) {
+	const fileCount = 20_000
+	load := newRequestLoad(b)
+	for index := range fileCount {
+		load.addSave(index * benchmarkAllocationCount)
+	}
+	load.sendRequests()
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		for replies := make(replyChannel, 1); iterations.Next(); <-replies {
+			allocation, path := locateFile(rand.IntN(fileCount) * benchmarkAllocationCount)
+			load.node.Handle(load.sender, wire.KindRead, codec.Encode(&wire.Read{
+				Allocation: allocation, Query: history.Query{Kind: history.QueryFile, Path: path}, WithAnswer: true, WithFragment: true,
+			}), replies)
+		}
+	})
+}
+
 // BenchmarkList lists 100 files.
 func BenchmarkList(b *testing.B) {
 	load := newRequestLoad(b)

@@ -21,6 +21,9 @@ type cacheEntry struct {
 	// isRewriting is set while the holder of mutex scans all of the replica's keys, so that requests do not wait for it.
 	isRewriting atomic.Bool
 
+	// readers is held, for reading, by the reads that have released mutex. See waitForReaders.
+	readers sync.RWMutex
+
 	mutex     sync.Mutex
 	isEvicted bool
 	replica   *replica.Replica
@@ -74,10 +77,13 @@ func newReplicaCache(capacity int) *replicaCache {
 
 // lockEntry returns the allocation's only live entry, locked.
 func (c *replicaCache) lockEntry(allocation cluster.AllocationID) *cacheEntry {
-	return c.lockEntryIf(allocation, true)
+	entry := c.lockEntryIf(allocation, true)
+	entry.waitForReaders()
+	return entry
 }
 
 // lockEntryIf is lockEntry, but returns nil for an entry that is being rewritten, unless waitsForRewrite.
+// It does not wait for the entry's readers.
 func (c *replicaCache) lockEntryIf(allocation cluster.AllocationID, waitsForRewrite bool) *cacheEntry {
 	shard := &c.shards[allocation.HashSerial()>>(64-shardBits)]
 	for {
@@ -123,7 +129,7 @@ func (s *cacheShard) evictEntry() bool {
 		if !entry.mutex.TryLock() {
 			continue
 		}
-		isIdle := len(entry.parkedReads) == 0 && len(entry.deferredWrites) == 0
+		isIdle := len(entry.parkedReads) == 0 && len(entry.deferredWrites) == 0 && !entry.hasReaders()
 		if entry.isEvicted = isIdle; isIdle {
 			s.evictedChangeAt = max(s.evictedChangeAt, entry.changedAt)
 		}

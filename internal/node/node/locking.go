@@ -70,7 +70,19 @@ func (n *Node) lockInBackground(allocation cluster.AllocationID, isUsable func(*
 // lockReplica returns the loaded and locked replica with StatusOK, if the node
 // is a member by a map that has at least the sender's epoch, and has not stopped.
 func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
-	entry, status := n.lockMemberOrIncoming(allocation, epoch, a)
+	return waitForReadersOf(n.lockBesideReaders(allocation, epoch, a))
+}
+
+func waitForReadersOf(entry *cacheEntry, status wire.Status) (*cacheEntry, wire.Status) {
+	if status == wire.StatusOK {
+		entry.waitForReaders()
+	}
+	return entry, status
+}
+
+// lockBesideReaders is lockReplica for a caller that calls waitForReaders before it changes the committed state.
+func (n *Node) lockBesideReaders(allocation cluster.AllocationID, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
+	entry, status := n.lockAndLoad(allocation, epoch, a)
 	if status == wire.StatusOK && (entry.group.Incoming.Node == n.id || n.IsStopped(entry.group)) {
 		// The handover may have ended, so this node's map may be older than the sender's.
 		entry.mutex.Unlock()
@@ -86,6 +98,10 @@ func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch,
 
 // lockMemberOrIncoming is lockReplica, but also for a slot that the node has yet to take, or for which it has stopped.
 func (n *Node) lockMemberOrIncoming(allocation cluster.AllocationID, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
+	return waitForReadersOf(n.lockAndLoad(allocation, epoch, a))
+}
+
+func (n *Node) lockAndLoad(allocation cluster.AllocationID, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
 	entry := n.cache.lockEntryIf(allocation, false)
 	if entry == nil {
 		return nil, wire.StatusNotReady
@@ -103,6 +119,7 @@ func (n *Node) loadOrUnlock(entry *cacheEntry, epoch cluster.Epoch, a attempt) (
 		return nil, wire.StatusNotReady
 	}
 	if group != entry.group {
+		entry.waitForReaders()
 		status := n.applyMembership(entry, group, a)
 		if status != wire.StatusOK {
 			entry.mutex.Unlock()

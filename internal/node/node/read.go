@@ -54,6 +54,11 @@ func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isFin
 		}
 		return true
 	}
+	return n.deferOrRefuseRead(read, a)
+}
+
+// deferOrRefuseRead follows a cache miss. Unless it has completed the reply with a refusal, a worker sends it.
+func (n *Node) deferOrRefuseRead(read pendingRead, a attempt) (isRefused bool) {
 	read.reply.Answer = nil
 	isAdmitted := true
 	if a == inlineAttempt {
@@ -98,13 +103,14 @@ func (n *Node) resumeRead(read pendingRead, a attempt) {
 }
 
 func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder, a attempt) wire.Status {
-	entry, status := n.lockReplica(request.Allocation, 0, a)
+	entry, status := n.lockBesideReaders(request.Allocation, 0, a)
 	if status != wire.StatusOK {
 		return status
 	}
 	// A reader must not be able to commit a batch that a recovery would roll back.
 	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version &&
 		sender.HasCachedGrant(request.Allocation, wire.AccessWrite) {
+		entry.waitForReaders()
 		n.commitWithoutWait(entry, *request.Decided)
 	}
 	reply := entry.replica.BeginRead(request)
@@ -118,6 +124,10 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		entry.parkedReads = append(entry.parkedReads, read)
 		n.scheduleParkTimeout(entry)
 		n.unlockReplica(entry)
+		return wire.StatusOK
+	}
+	if reply.Status == wire.StatusOK && n.mayReadConcurrently(entry, read) {
+		n.readConcurrently(entry, read)
 		return wire.StatusOK
 	}
 	isFinished := n.finishRead(entry, read, inlineAttempt)

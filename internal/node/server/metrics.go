@@ -25,6 +25,8 @@ func (s *server) IsReady() bool { return s.node.IsReady() }
 func (s *server) WriteMetrics(w monitoring.Writer) {
 	s.requestCounts.writeMetrics(w)
 	w.WriteHistogram("node_write_duration_seconds", "Time from the start of a write request until it is durable.", &s.writeLatency)
+	w.WriteGauge("node_queue_delay_seconds", "Mean time from the arrival of a request to the end of its handler, or 0 with few clients.",
+		s.rpcServer.GetQueueDelay().Seconds())
 	s.gate.run(func() {
 		usage, backlog := s.disk.store.GetUsage(), s.node.GetRepairer().GetBacklog()
 		w.WriteGauge("node_capacity_bytes", "Size of the filesystem, or --capacity if that is lower.", float64(usage.Capacity))

@@ -42,6 +42,7 @@ type server struct {
 	// unprovenRollbacks is that of the last pass of eraseLeftGroups.
 	unprovenRollbacks atomic.Pointer[unprovenRollbacks]
 	peers             *rpc.Pool[cluster.NodeID]
+	rpcServer         *rpc.Server
 	gate              callbackGate
 	diskQueue         node.DiskQueue
 	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
@@ -132,6 +133,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.peers = pool
 	s.startNode(ctx, pool)
 	rpcServer := rpc.NewServer(rpc.ServerConfig{TLS: s.credentials.NewServerConfig(), Accept: s.acceptConnection, Logger: s.config.Logger})
+	s.rpcServer = rpcServer
 	s.config.Logger.Info("node is serving", "name", s.config.Name, "id", s.credentials.Self.ID, "address", s.config.AdvertiseAddress)
 
 	var workers sync.WaitGroup

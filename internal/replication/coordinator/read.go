@@ -217,9 +217,18 @@ func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
 	if count <= 0 {
 		return
 	}
+	var firstSlot cluster.Slot
+	if r.allowance > 0 {
+		// Many clients make those six queue, so each takes its own six.
+		firstSlot = cluster.Slot(r.coordinator.id % cluster.MemberCount)
+	}
 	health := getGroupHealth(r.coordinator.env.Transport, r.group)
 	for _, preferred := range [...]cluster.SlotSet{cluster.AllSlots &^ (health.slow | health.down), health.slow, health.down} {
-		for slot := range (preferred &^ (excluded | r.asked)).All() {
+		for offset := range cluster.Slot(cluster.MemberCount) {
+			slot := (firstSlot + offset) % cluster.MemberCount
+			if !(preferred &^ (excluded | r.asked)).Has(slot) {
+				continue
+			}
 			r.askMember(slot)
 			count--
 			if count == 0 {

@@ -58,7 +58,7 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 		reply.Blob = blob.ID
 	case errors.Is(err, kv.ErrFragmentAbsent):
 		return nil
-	case errors.Is(err, kv.ErrFragmentDamaged):
+	case errors.Is(err, kv.ErrFragmentDamaged) && !r.isReadOnly:
 		if isRecorded := r.RequestReplacement(blob, 0); !isRecorded {
 			return nil
 		}

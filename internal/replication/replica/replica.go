@@ -79,7 +79,9 @@ type Replica struct {
 	replies      replyTracker
 	// isTruncated is not stored. See SetTruncated.
 	isTruncated bool
-	logCache    history.LogCache
+	// isReadOnly marks the copy of a ConcurrentReader.
+	isReadOnly bool
+	logCache   history.LogCache
 	// savepoint is set within TryCached.
 	savepoint *savepoint
 }

@@ -196,6 +196,7 @@ func TestFarmIsSlowedAndNoCallIsRefused(t *testing.T) {
 		editor := o.runPhase(editorRate, seconds*time.Second)
 		t.Logf("farm %+v, editor %+v", farm, editor)
 		require.Zero(t, farm.refusalCount+farm.failureCount+editor.refusalCount+editor.failureCount+editor.lateCount)
-		require.GreaterOrEqual(t, farm.timelyCount, seconds*850)
+		// Six members could serve 1,000 reads a second.
+		require.GreaterOrEqual(t, farm.timelyCount, seconds*1200)
 	})
 }

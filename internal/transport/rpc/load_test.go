@@ -63,3 +63,20 @@ func TestReportedDelayPostponesTheDetectionOfSilence(t *testing.T) {
 	require.Equal(t, minSilence+report.GetAllowance(), silence)
 	require.False(t, connection.hasTrialDial)
 }
+
+func TestOnlySuccessesAllowManyTrialDials(t *testing.T) {
+	budget := trialBudget{peerCount: 10}
+	countTrials := func(now time.Duration) (count int) {
+		for budget.tryAcquire(now, time.Second) {
+			count++
+		}
+		return count
+	}
+	require.Equal(t, 2, countTrials(time.Minute))
+	require.Equal(t, 1, countTrials(time.Minute+time.Second))
+	for range 3 {
+		budget.recordSuccess()
+	}
+	require.Equal(t, 6, countTrials(time.Minute+time.Second))
+	require.Equal(t, 2, countTrials(time.Hour))
+}

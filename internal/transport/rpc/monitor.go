@@ -108,7 +108,8 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 		go c.failAfterSilence(mayBeDropped && c.class == wire.ClassForeground)
 		return false
 	}
-	if mayBeDropped && !c.hasTrialDial && !c.isServerBusy.Load() && c.health.silence >= c.getTrialDelay()+allowance {
+	if mayBeDropped && !c.hasTrialDial && !c.isServerBusy.Load() && c.health.silence >= c.getTrialDelay()+allowance &&
+		c.peer.pool.trials.tryAcquire(now, c.getTrialDelay()) {
 		c.hasTrialDial = true
 		go c.replaceIfDropped()
 	}

@@ -76,6 +76,7 @@ type poolState struct {
 	latency        latencyStatistics
 	// congestedUntil is an elapsed time, shortly after the last frame that took longer than noticeInterval.
 	congestedUntil atomic.Int64
+	trials         trialBudget
 	writers        writerPool
 	// monitors has one for each class. Those that detect stalls run far more often.
 	monitors [classCount]monitor
@@ -185,6 +186,7 @@ func (p *Pool[K]) getPeer(key K) *peer {
 			getIncarnation: func() uint64 { return p.getIncarnation(key) },
 		}
 		p.peers.Store(&peers)
+		p.trials.addPeer()
 	}
 	return peers[key]
 }

@@ -92,6 +92,9 @@ func (s *Server) Serve(listener net.Listener) error {
 	return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
 }
 
+// GetQueueDelay returns the delay that the replies report.
+func (s *Server) GetQueueDelay() time.Duration { return s.watch.meter.RefreshDelay(getElapsed()) }
+
 // Drain refuses new connections, and asks each client to close after its last reply. After drainTimeout, it closes the rest.
 func (s *Server) Drain() {
 	s.mutex.Lock()
