@@ -4,7 +4,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -15,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -37,6 +40,7 @@ var (
 
 const (
 	allocationConcurrency = 1000
+	stepInterval          = 100 * time.Millisecond
 	idlePeriod            = 10 * time.Second
 	// recoveryPeriod covers the reconnection of all clients after a restart.
 	recoveryPeriod = 40 * time.Second
@@ -144,7 +148,7 @@ func (b *benchmark) createAllocations(ctx context.Context) (string, error) {
 	err := runConcurrently(*allocationCount, allocationConcurrency, func(index int) (err error) {
 		name := fmt.Sprint("project-", index)
 		return creations.repeatUntilSuccess(func() error {
-			if b.allocations[index], err = b.admin.CreateAllocation(ctx, name); err != nil {
+			if b.allocations[index], err = b.admin.CreateAllocation(ctx, name); errors.Is(err, api.ErrAlreadyExists) {
 				b.allocations[index], err = b.admin.ResolveAllocation(ctx, name)
 			}
 			return err
@@ -181,21 +185,33 @@ func (u *user) getAccessKey() security.AccessKey {
 func (b *benchmark) restartControllers(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryPeriod)
 	defer cancel()
-	var checks latencyRecorder
-	go b.nodes.runLoad(ctx, b.users[:*clientCount], &checks)
+	var lookups latencyRecorder
+	checkCount := make(chan int, 1)
+	go func() { checkCount <- b.nodes.runLoad(ctx, b.users[:*clientCount], &lookups) }()
 	time.Sleep(time.Second)
 	b.controllers.killProcesses()
 	startTime := time.Now()
 	if err := b.controllers.startProcesses(); err != nil {
 		return "", err
 	}
-	summary := "; no status with all nodes up"
-	for ctx.Err() == nil {
-		if status, err := b.admin.GetStatus(ctx); err == nil && status.NodesUp == *nodeCount {
-			summary = fmt.Sprintf("; status with all nodes up after %.1f s", time.Since(startTime).Seconds())
-			break
+	waitForStep := func(name string, isComplete func() bool) string {
+		for !isComplete() {
+			if !wait.Sleep(ctx, stepInterval) {
+				return "; no " + name
+			}
 		}
+		return fmt.Sprintf("; %s after %.1f s", name, time.Since(startTime).Seconds())
 	}
-	<-ctx.Done()
-	return summary + checks.takeSummary("grant checks"), nil
+	// The timeout keeps the client's backoff out of the times.
+	summary := waitForStep("map", func() bool {
+		ctx, cancel := context.WithTimeout(ctx, 2*stepInterval)
+		defer cancel()
+		return b.admin.Refresh(ctx) == nil
+	})
+	summary += waitForStep("status with all nodes up", func() bool {
+		status, err := b.admin.GetStatus(ctx)
+		return err == nil && status.NodesUp == *nodeCount
+	})
+	totalCount := <-checkCount
+	return summary + fmt.Sprintf("; %d grant checks", totalCount) + cmp.Or(lookups.takeSummary("of them uncached"), ", all cached"), nil
 }

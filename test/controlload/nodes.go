@@ -154,15 +154,24 @@ func (s *nodeSet) checkGrant(ctx context.Context, u *user) error {
 }
 
 // runLoad checks grants in an open loop, and advances the positions of the disks, until ctx ends.
-func (s *nodeSet) runLoad(ctx context.Context, users []user, checks *latencyRecorder) {
+// It returns the number of checks, and records only those that need the controllers.
+func (s *nodeSet) runLoad(ctx context.Context, users []user, lookups *latencyRecorder) (checkCount int) {
+	canceled, cancel := context.WithCancel(ctx)
+	cancel()
+	var checks sync.WaitGroup
+	defer checks.Wait()
 	for dueTime := time.Now(); len(users) > 0 && wait.Sleep(ctx, time.Until(dueTime)); dueTime = dueTime.Add(loadTick) {
 		for range operationsPerTick {
 			u := &users[rand.IntN(len(users))]
 			member := s.getNode(s.gateway.GetGroup(u.Allocation.ID.Group).Members[rand.IntN(cluster.MemberCount)].Node)
 			member.NotifyPosition(member.disk.position.Add(1))
-			go func() {
-				checks.recordResult(dueTime, member.AuthorizeKey(context.WithoutCancel(ctx), &api.Key{ID: u.KeyID}, u.Allocation.ID, api.AccessWrite))
-			}()
+			authorize := func(ctx context.Context) error {
+				return member.AuthorizeKey(ctx, &api.Key{ID: u.KeyID}, u.Allocation.ID, api.AccessWrite)
+			}
+			if checkCount++; authorize(canceled) != nil {
+				checks.Go(func() { lookups.recordResult(dueTime, authorize(context.WithoutCancel(ctx))) })
+			}
 		}
 	}
+	return checkCount
 }

@@ -72,8 +72,11 @@ type ShardPage struct {
 // shardStore is a node's copy of the shards. It is safe for concurrent use.
 type shardStore struct {
 	disk Disk
-	// fetchMutex keeps an earlier page from replacing a later one.
+	// fetchMutex keeps an earlier page from replacing a later one. It guards fetchedDeltaCount.
 	fetchMutex sync.Mutex
+	// fetchedDeltaCount is the deltaCount from before the last complete fetch.
+	fetchedDeltaCount uint64
+	deltaCount        atomic.Uint64
 	// digests is immutable, and describes the disk.
 	digests atomic.Pointer[ShardDigests]
 	// expectedDigest is the last NodeDelta.ShardDigest, and hasDelta signals it.
@@ -92,6 +95,7 @@ func makeShardRecordName(index int) string { return fmt.Sprint("shard-", index) 
 
 func (s *shardStore) recordDelta(delta *NodeDelta) {
 	s.expectedDigest.Store(delta.ShardDigest)
+	s.deltaCount.Add(1)
 	wait.SendSignal(s.hasDelta)
 }
 
@@ -129,7 +133,9 @@ func (s *shardStore) forgetShards() {
 func (n *NodeClient) fetchShards(ctx context.Context) error {
 	n.shards.fetchMutex.Lock()
 	defer n.shards.fetchMutex.Unlock()
-	for hasMore := !n.shards.isCurrent(); hasMore; {
+	// While keys are being created, a fetch returns shards that are later than the delta, and so differ from its digest too.
+	deltaCount := n.shards.deltaCount.Load()
+	for hasMore := deltaCount != n.shards.fetchedDeltaCount && !n.shards.isCurrent(); hasMore; {
 		query := &ShardQuery{Position: n.getPosition(), Digests: *n.shards.digests.Load()}
 		page, err := callUntilAnswered(ctx, n.transport, n.logger, FetchShardsEndpoint, query)
 		if err != nil {
@@ -138,6 +144,7 @@ func (n *NodeClient) fetchShards(ctx context.Context) error {
 		n.shards.storeShards(page.Shards)
 		hasMore = page.IsTruncated
 	}
+	n.shards.fetchedDeltaCount = deltaCount
 	return nil
 }
 

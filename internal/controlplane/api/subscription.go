@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	MaxSubscriptionSize = 48
 	// wholeMapSize ranks the whole map above every subscription.
 	wholeMapSize = MaxSubscriptionSize + 1
+	// firstUseTimeout delays the poll of a client without any allocation, because its first one would cancel that.
+	firstUseTimeout = time.Second
 )
 
 // Subscription restricts the map of a client with an access key to the groups of some allocations, those of their data
@@ -102,10 +106,13 @@ func (s *Subscription) getSize() int {
 
 // watchSubscription is one long poll. It ends early if the map gains an allocation, whose changes the poll would omit.
 func (c *Client) watchSubscription() error {
-	_, loaded := c.subscriber.getProgress()
+	loadedSize, loaded := c.subscriber.getProgress()
 	ctx, cancel := context.WithCancel(c.lifetime)
 	defer cancel()
 	defer context.AfterFunc(loaded, cancel)()
+	if loadedSize == 0 && !wait.Sleep(ctx, firstUseTimeout) {
+		return nil
+	}
 	if _, err := c.pollMap(ctx, WatchMapEndpoint); loaded.Err() == nil {
 		return err
 	}

@@ -41,6 +41,9 @@ func ParseBuildHeader(header http.Header) (build cluster.Build, err error) {
 	if encoded == "" {
 		return build, NewError(ErrIncompatible, "the request has no header %s; upgrade its sender to release %s", BuildHeader, wire.GetBuild())
 	}
+	if encoded == string(encodedBuild) {
+		return wire.GetBuild(), nil
+	}
 	isValid := json.Unmarshal([]byte(encoded), &build) == nil && releasePattern.MatchString(build.Release)
 	if !isValid || build.MinVersion == 0 || build.MinVersion > build.MaxVersion {
 		return build, NewError(ErrInvalidArgument, "header %s is %.200q, expected a release and a range of versions", BuildHeader, encoded)

@@ -49,11 +49,13 @@ func (m *Mirror) getRevision() int64 {
 
 // run returns when ctx ends or a record cannot be decoded.
 func (m *Mirror) run(ctx context.Context) error {
+	// Decoding the records overlaps the election.
+	earlier := m.readEarlierState(ctx)
 	if err := m.Member.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	for ctx.Err() == nil {
-		loaded, term, err := m.loadState(ctx)
+	for ; ctx.Err() == nil; earlier = nil {
+		loaded, term, err := m.loadState(ctx, earlier)
 		if err != nil {
 			return err
 		}
@@ -123,11 +125,12 @@ func (m *Mirror) applyEvents(events []*clientv3.Event) error {
 func (m *Mirror) Synchronize(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
-	response, err := m.Member.client.Get(ctx, state.HeaderKey, clientv3.WithCountOnly())
-	if err != nil {
+	// A read through etcd's client would add a transaction on its store to each request.
+	server := m.Member.Etcd.Server
+	if err := server.LinearizableReadNotify(ctx); err != nil {
 		return api.NewError(api.ErrUnavailable, "read from etcd: %v", err)
 	}
-	return m.waitForRevision(ctx, response.Header.Revision)
+	return m.waitForRevision(ctx, server.KV().Rev())
 }
 
 // Verify returns an error of check only if it persists in a synchronized mirror.

@@ -12,49 +12,62 @@ import (
 // maxReplayedRevisions bounds the time of a start. etcd keeps 1 to 2 minutes, in which the nodes' positions take up to 600 revisions.
 const maxReplayedRevisions = 2000
 
-// loadState returns the current state and Raft term, or nil if etcd does not answer. It begins at an earlier revision,
-// and replays etcd's history into the change log. So the processes that were following the controllers keep their maps and caches.
-func (m *Mirror) loadState(ctx context.Context) (loaded *state.State, term uint64, err error) {
+// readEarlierState returns the member's own state at the oldest revision that a load replays, or nil. It needs no quorum.
+func (m *Mirror) readEarlierState(ctx context.Context) *state.State {
+	store := m.Member.Etcd.Server.KV()
+	// An error recurs at the current revision, unless it concerns only replaced records.
+	earlier, _ := m.readRevision(ctx, max(store.FirstRev(), store.Rev()-maxReplayedRevisions, 1))
+	return earlier
+}
+
+// loadState returns the current state and Raft term, or nil if etcd does not answer. It replays etcd's history on earlier,
+// unless that is nil, and so fills the change log. The processes that were following the controllers then keep their maps and caches.
+func (m *Mirror) loadState(ctx context.Context, earlier *state.State) (loaded *state.State, term uint64, err error) {
 	current, err := m.Member.client.Get(ctx, state.HeaderKey, clientv3.WithCountOnly())
 	if err != nil {
 		return nil, 0, nil //nolint:nilerr // The caller repeats the attempt.
 	}
-	revision := current.Header.Revision
-	firstRevision := max(m.Member.Etcd.Server.KV().FirstRev(), revision-maxReplayedRevisions, 1)
-	// A compaction can overtake the replay. Any other error recurs below, unless it concerns only replaced records.
-	if loaded, err = m.replayHistory(ctx, firstRevision, revision); loaded == nil || err != nil {
-		loaded, err = m.replayHistory(ctx, revision, revision)
+	revision, term := current.Header.Revision, current.Header.RaftTerm
+	// A snapshot of the leader may have replaced the store since. The checksum in a replayed header shows whether earlier still fits.
+	if earlier != nil && earlier.Revision < revision && m.replayHistory(ctx, earlier, revision) {
+		return earlier, term, nil
 	}
-	return loaded, current.Header.RaftTerm, err
+	// A member that was far behind has the leader's history now.
+	if earlier = m.readEarlierState(ctx); m.replayHistory(ctx, earlier, revision) {
+		return earlier, term, nil
+	}
+	if loaded, err = m.readRevision(ctx, revision); loaded == nil {
+		return nil, 0, err
+	}
+	if err := loaded.Checksum.VerifyRecords(); err != nil {
+		return nil, 0, classifyRecordError(err)
+	}
+	return loaded, term, nil
 }
 
-// replayHistory returns a state of lastRevision or later, with the changes above firstRevision, or nil if etcd does not supply them.
-func (m *Mirror) replayHistory(ctx context.Context, firstRevision, lastRevision int64) (*state.State, error) {
-	response, err := m.Member.client.Get(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(firstRevision))
+// readRevision returns nil without an error if etcd does not supply the records.
+func (m *Mirror) readRevision(ctx context.Context, revision int64) (*state.State, error) {
+	response, err := m.Member.client.Get(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision), clientv3.WithSerializable())
 	if err != nil {
 		return nil, nil //nolint:nilerr // The error says nothing about the records.
 	}
-	loaded, err := decodeState(response, firstRevision)
-	if err != nil {
-		return nil, err
+	return decodeState(response, revision)
+}
+
+// replayHistory reports whether it has advanced s, which may be nil, to an intact state of revision or later.
+func (m *Mirror) replayHistory(ctx context.Context, s *state.State, revision int64) bool {
+	if s == nil || revision-s.Revision > 2*maxReplayedRevisions {
+		return false
 	}
-	if firstRevision < lastRevision {
-		ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
-		defer cancel()
-		for history := m.Member.client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(firstRevision+1)); loaded.Revision < lastRevision; {
-			changes, isOpen := <-history
-			if !isOpen {
-				return nil, nil
-			}
-			if err := applyEvents(loaded, changes.Events); err != nil {
-				return nil, err
-			}
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	for history := m.Member.client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(s.Revision+1)); s.Revision < revision; {
+		// A compaction ends the watch.
+		if changes, isOpen := <-history; !isOpen || applyEvents(s, changes.Events) != nil {
+			return false
 		}
 	}
-	if err := loaded.Checksum.VerifyRecords(); err != nil {
-		return nil, classifyRecordError(err)
-	}
-	return loaded, nil
+	return s.Checksum.VerifyRecords() == nil
 }
 
 func decodeState(response *clientv3.GetResponse, revision int64) (*state.State, error) {

@@ -59,7 +59,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.ResolveEndpoint, admins|users|gateways, linearizable, c.resolveAllocation)
 	addRoute(c, mux, api.ListAllocationsEndpoint, authenticated, linearizable, c.listAllocations)
 	addRoute(c, mux, api.DeleteAllocationEndpoint, admins|gateways|nodes, leaderOnly, c.deleteAllocation)
-	addRoute(c, mux, api.CreateKeyEndpoint, admins, leaderOnly, addSyncRound(c, keyRecorders, c.createKey))
+	addRoute(c, mux, api.CreateKeyEndpoint, admins, leaderOnly, addSyncRound(c, creationRecorders, c.createKey))
 	addRoute(c, mux, api.GetKeyEndpoint, authenticated, linearizable, c.getKey)
 	addRoute(c, mux, api.GetKeyNameEndpoint, admins|users, linearizable, c.getKeyName)
 	addRoute(c, mux, api.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)

@@ -45,6 +45,7 @@ func (c *controller) createKey(ctx context.Context, _ caller, request *api.KeyCr
 		if record.Grants, err = mergeGrants(t, nil, request.Grants, request.Versions); err != nil {
 			return api.Key{}, err
 		}
+		t.AssignShard(&record)
 		t.Keys.Put(record.ID, record)
 		return record.Key, nil
 	})

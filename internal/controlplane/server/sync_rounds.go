@@ -23,21 +23,18 @@ import (
 // maxRecorderWait leaves time for a round within the timeout of the caller's attempt.
 const maxRecorderWait = 1200 * time.Millisecond
 
+// minAwaitedRecorders makes the creation of a key wait for every running node in a small cluster, where that costs little.
+const minAwaitedRecorders = 100
+
 type syncRounds struct {
 	// all and growth wait for every running node, join for more than a verification leaves unreported, and catalog for CountCatalogRecorders.
 	all, growth, join, catalog sharedRound
+	// creation waits for CountRequiredRecorders, or minAwaitedRecorders.
+	creation sharedRound
 	// entryMutexes bound the concurrent rounds of sendCatalogEntry.
 	entryMutexes [16]sync.Mutex
 	// syncedGroupID is a LastGroupID that a catalog round has synced.
 	syncedGroupID atomic.Uint32
-}
-
-// sharedRound lets concurrent changes share a round.
-type sharedRound struct {
-	// mutex is held during a round, and guards the next two fields, which describe the last one.
-	mutex     sync.Mutex
-	startTime time.Time
-	recorders recorderSet
 }
 
 // recorderSet is immutable.
@@ -50,17 +47,11 @@ func (r recorderSet) hasNode(id cluster.NodeID) bool {
 
 // runSyncRound returns the nodes that have synced every change from before the call.
 func (c *controller) runSyncRound(ctx context.Context, shared *sharedRound, requiredCount int) recorderSet {
-	callTime := time.Now()
-	shared.mutex.Lock()
-	defer shared.mutex.Unlock()
-	if shared.startTime.After(callTime) {
-		return shared.recorders
-	}
-	shared.startTime = time.Now()
-	requests := etcdmember.ReadState(c.mirror, c.listSyncRequests)
-	// Other callers may use the result, so this one's cancellation must not end the round.
-	shared.recorders = c.health.Reports.CollectFirstReports(context.WithoutCancel(ctx), requests, requiredCount).Reports
-	return shared.recorders
+	return shared.joinRound(func() recorderSet {
+		requests := etcdmember.ReadState(c.mirror, c.listSyncRequests)
+		// Other callers may use the result, so this one's cancellation must not end the round.
+		return c.health.Reports.CollectFirstReports(context.WithoutCancel(ctx), requests, requiredCount).Reports
+	})
 }
 
 // mayRecord is false for a node without a heartbeat, whose registration may wait for the round.
@@ -109,6 +100,8 @@ type recorderRule struct {
 	countRecorders func(*state.State) int
 	// checkMembers may be nil.
 	checkMembers func(s *state.State, isRecorder func(cluster.NodeID) bool) error
+	// endsEarly lets the round end with the required nodes. The others get the change with their next heartbeat.
+	endsEarly bool
 }
 
 var (
@@ -116,18 +109,23 @@ var (
 	anyRecorders        = recorderRule{countRecorders: func(*state.State) int { return 0 }}
 	pauseRecorders      = recorderRule{countRecorders: recovery.CountPauseRecorders}
 	keyRecorders        = recorderRule{countRecorders: recovery.CountRequiredRecorders}
-	revocationRecorders = recorderRule{recovery.CountRevocationRecorders, recovery.CheckRevocationMembers}
+	creationRecorders   = recorderRule{countRecorders: recovery.CountRequiredRecorders, endsEarly: true}
+	revocationRecorders = recorderRule{countRecorders: recovery.CountRevocationRecorders, checkMembers: recovery.CheckRevocationMembers}
 )
 
 const recorderAdvice = "; start or remove the nodes that are down, and repeat the command"
 
-// syncChange returns once the running nodes have synced the state.
+// syncChange returns once the running nodes, or as many as the rule awaits, have synced the state.
 func (c *controller) syncChange(ctx context.Context, rule recorderRule) error {
 	requiredCount := etcdmember.ReadState(c.mirror, rule.countRecorders)
 	if err := c.waitForRecorders(max(requiredCount, etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes)+1)); err != nil {
 		return err
 	}
-	recorders := c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt)
+	round, awaitedCount := &c.syncRounds.all, math.MaxInt
+	if rule.endsEarly {
+		round, awaitedCount = &c.syncRounds.creation, max(requiredCount, minAwaitedRecorders)
+	}
+	recorders := c.runSyncRound(ctx, round, awaitedCount)
 	if err := c.checkRecorderCount(len(recorders), requiredCount); err != nil || rule.checkMembers == nil {
 		return err
 	}

@@ -15,7 +15,9 @@ func NewKeyRecord(accessKey security.AccessKey, options api.KeyOptions) KeyRecor
 
 // RevokeKey drops the secret and the rights of stored.
 func (t *Transaction) RevokeKey(stored *KeyRecord) {
-	t.Keys.Put(stored.ID, KeyRecord{Key: api.Key{ID: stored.ID, Name: stored.Name, CreatedAt: stored.CreatedAt}, IsRevoked: true})
+	t.Keys.Put(stored.ID, KeyRecord{
+		Key: api.Key{ID: stored.ID, Name: stored.Name, CreatedAt: stored.CreatedAt}, IsRevoked: true, ShardNumber: stored.ShardNumber,
+	})
 }
 
 // HasOtherAdmin reports whether an admin key other than id is valid.

@@ -6,8 +6,12 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
-// pauseShard is the index of the Shard that has the RepairPause.
-const pauseShard = 0
+const (
+	// pauseShard is the index of the Shard that has the RepairPause.
+	pauseShard = 0
+	// consecutiveKeyCount new keys share a shard, so that 32,768 keys fill all shards evenly.
+	consecutiveKeyCount = 32
+)
 
 // Shard is the content of an api.SealedShard.
 type Shard struct {
@@ -49,10 +53,30 @@ func (i *ShardIndex) toggleHash(shardIndex int, hash uint64) {
 	i.TotalDigest ^= hash
 }
 
-func (i *ShardIndex) applyKey(record *KeyRecord) {
-	shardIndex, hash := int(xxh3.HashString(record.ID)%api.ShardCount), xxh3.HashString(EncodeRecord(record))
-	i.toggleHash(shardIndex, i.keyHashes[shardIndex][record.ID]^hash)
-	i.keyHashes.insert(shardIndex, record.ID, hash)
+// AssignShard gives a new key its shard. Consecutive keys share one, because a node downloads each changed shard whole.
+// Controllers below cluster version 5 would drop the field.
+func (t *Transaction) AssignShard(record *KeyRecord) {
+	if t.Header.ClusterVersion >= 5 {
+		record.ShardNumber = 1 + (t.Base.Keys.Len()+len(t.Keys.Pending))/consecutiveKeyCount%api.ShardCount
+	}
+}
+
+func (r *KeyRecord) getShardIndex() int {
+	if r.ShardNumber > 0 {
+		return (r.ShardNumber - 1) % api.ShardCount
+	}
+	return int(xxh3.HashString(r.ID) % api.ShardCount)
+}
+
+// applyKey takes nil as previous for a new key. A recovery can learn of a revocation before it learns the key's shard.
+func (i *ShardIndex) applyKey(previous, record *KeyRecord) {
+	if previous != nil {
+		i.toggleHash(previous.getShardIndex(), i.keyHashes[previous.getShardIndex()][record.ID])
+		delete(i.keyHashes[previous.getShardIndex()], record.ID)
+	}
+	hash := xxh3.HashString(EncodeRecord(record))
+	i.toggleHash(record.getShardIndex(), hash)
+	i.keyHashes.insert(record.getShardIndex(), record.ID, hash)
 }
 
 func (i *ShardIndex) applyPause(previous, next RepairPause) {

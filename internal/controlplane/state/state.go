@@ -99,6 +99,8 @@ type KeyRecord struct {
 	Serial uint64 `json:"serial,omitempty"`
 	// WithdrawnGrants has the grants that a recovery has taken away, until the next change of the key.
 	WithdrawnGrants []api.Grant `json:"withdrawn_grants,omitempty"`
+	// ShardNumber is one more than the index of the key's shard, or 0 if the hash of its ID selects that.
+	ShardNumber int `json:"shard_number,omitempty"`
 }
 
 // State is the content of etcd at one revision. Its records are immutable.
@@ -372,9 +374,9 @@ func (s *State) removeAllocation(name string) {
 
 // ApplyKey applies the record of an access key.
 func (s *State) ApplyKey(record *KeyRecord) {
-	s.Shards.applyKey(record)
+	previous, isReplaced := s.Keys.ReplaceOrInsert(record)
+	s.Shards.applyKey(previous, record)
 	// Clients cache no negative results, so a new key invalidates nothing. Nodes record each revocation.
-	_, isReplaced := s.Keys.ReplaceOrInsert(record)
 	if isReplaced || record.IsRevoked {
 		s.Changes.append(Change{revision: s.Revision, KeyID: record.ID})
 	}
