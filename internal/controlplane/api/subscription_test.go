@@ -1,11 +1,18 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -54,4 +61,34 @@ func TestClientTakesTheWholeMapFromAControllerWithoutSubscriptions(t *testing.T)
 	require.NoError(t, c.LoadGroupOf(t.Context(), cluster.AllocationID{Group: 1}))
 	require.Len(t, c.GetMap().Groups, 2)
 	require.Nil(t, c.newMapRequest().Subscription)
+}
+
+// refusingTransport counts the requests, and fails each.
+type refusingTransport struct{ requestCount atomic.Int32 }
+
+func (r *refusingTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	r.requestCount.Add(1)
+	return nil, syscall.ECONNREFUSED
+}
+
+func TestClientsPollRarelyWhileTheControllersAreDown(t *testing.T) {
+	const clientCount, outage = 200, 20 * time.Second
+	for period, maxAttemptCount := range map[time.Duration]int{0: 13, 20 * time.Second: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			var controllers refusingTransport
+			var clients sync.WaitGroup
+			ctx, cancel := context.WithTimeout(t.Context(), outage)
+			defer cancel()
+			for range clientCount {
+				c := newSubscribedClient(t)
+				c.lifetime, c.logger, c.subscriber = ctx, slog.New(slog.DiscardHandler), newSubscriber(true)
+				c.transport = &transport{addresses: []string{"a.invalid:1", "b.invalid:1"}, client: &http.Client{Transport: &controllers}}
+				c.transport.preferred.Store(&c.transport.addresses[0])
+				c.transport.reconnectPeriod.Store(int64(period))
+				clients.Go(func() { c.runPolls(c.watchSubscription, nil) })
+			}
+			clients.Wait()
+			require.Less(t, int(controllers.requestCount.Load()), clientCount*maxAttemptCount, "period %v", period)
+		})
+	}
 }

@@ -24,6 +24,8 @@ const (
 	retryPeriod = 5 * time.Second
 	minBackoff  = 20 * time.Millisecond
 	maxBackoff  = time.Second
+	// maxGrownReconnectPeriod bounds the growth of a short reconnect period, which a client keeps if others have arrived after it.
+	maxGrownReconnectPeriod = 8 * time.Second
 	// pingInterval is above every Endpoint.Wait, so only a dead connection is pinged.
 	pingInterval = 35 * time.Second
 )
@@ -35,7 +37,7 @@ type transport struct {
 	client    *http.Client
 	// position is the value of PositionHeader, or nil before the first map.
 	position atomic.Pointer[string]
-	// reconnectPeriod is the last MapDelta.ReconnectPeriod.
+	// reconnectPeriod is the last MapDelta.ReconnectPeriod, until failures raise it.
 	reconnectPeriod atomic.Int64
 }
 
@@ -103,9 +105,7 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 			t.failOver(address, refusal)
 		}
 		if endpoint.IsBackground {
-			// Clients that kept a connection to each controller that they have tried would exhaust its descriptors.
-			t.client.CloseIdleConnections()
-			wait.Sleep(ctx, rand.N(time.Duration(max(t.reconnectPeriod.Load(), 1))))
+			t.waitToReconnect(ctx)
 		}
 		if attemptCount%(len(t.addresses)+1) == 0 {
 			wait.Sleep(ctx, backoff/2+rand.N(backoff/2))
@@ -119,6 +119,15 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 			return nil, NewError(failure, "tried %v; last error from %s", t.addresses, lastCause)
 		}
 	}
+}
+
+// waitToReconnect follows a failed attempt of a background call.
+func (t *transport) waitToReconnect(ctx context.Context) {
+	// Clients that kept a connection to each controller that they have tried would exhaust its descriptors.
+	t.client.CloseIdleConnections()
+	period := max(time.Duration(t.reconnectPeriod.Load()), minBackoff)
+	t.reconnectPeriod.Store(int64(max(period, min(4*period, maxGrownReconnectPeriod))))
+	wait.Sleep(ctx, rand.N(period))
 }
 
 // send is call for an endpoint whose reply has no content.

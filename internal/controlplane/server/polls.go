@@ -19,8 +19,10 @@ const (
 	maxReconnectPeriod = 20 * time.Second
 )
 
-func (c *controller) getReconnectPeriod() time.Duration {
-	return min(time.Duration(c.watchCount.Load())*reconnectInterval, maxReconnectPeriod)
+// getReconnectPeriod also counts the keys, because the first clients after a start would otherwise get no delay for the next failure.
+func (c *controller) getReconnectPeriod(s *state.State) time.Duration {
+	clientCount := max(int(c.watchCount.Load()), s.Keys.Len()/len(c.peers.Config.Peers))
+	return min(time.Duration(clientCount)*reconnectInterval, maxReconnectPeriod)
 }
 
 // buildDelta is state.buildDelta for a caller that may have the map. The mirror must be synchronized if it lacks the caller's position.
@@ -38,7 +40,7 @@ func (c *controller) buildDelta(from caller, request *api.MapRequest, isFinal bo
 		}
 	}
 	delta := buildDelta(s, from, request)
-	delta.ReconnectPeriod = c.getReconnectPeriod()
+	delta.ReconnectPeriod = c.getReconnectPeriod(s)
 	if isFinal || !delta.IsEmpty() {
 		addNodeDelta(s, delta, from)
 	}
@@ -86,7 +88,7 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request api.
 		case <-leaderChanged:
 			// A heartbeat must find the new leader at once.
 			isFinal, leaderChanged = from.kind&(nodes|gateways) != 0, nil
-			expired = time.After(min(rand.N(c.getReconnectPeriod()+1), time.Until(deadline)))
+			expired = time.After(min(rand.N(delta.ReconnectPeriod+1), time.Until(deadline)))
 		case <-expired:
 			isFinal = true
 		case <-ctx.Done():
