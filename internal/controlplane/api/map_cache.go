@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -80,12 +81,23 @@ func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapD
 		return false, err
 	}
 	c.transport.reconnectPeriod.Store(int64(delta.ReconnectPeriod))
+	if delta.IsCrowded {
+		defer c.waitDisconnected(ctx)
+	}
 	if request.Subscription == nil || delta.IsSubscribed {
 		return c.applySubscribedDelta(delta, request.Subscription.getSize()), nil
 	}
 	// The controller knows no subscriptions, so its delta applies only to the whole map.
 	c.subscriber.requireWholeMap()
 	return delta.IsFull && c.applySubscribedDelta(delta, wholeMapSize), nil
+}
+
+// waitDisconnected replaces the time for which a controller would have held a poll. A call meanwhile connects again.
+func (c *Client) waitDisconnected(ctx context.Context) {
+	// The connection counts as idle only shortly after its last reply.
+	wait.Sleep(ctx, minPollInterval)
+	c.transport.client.CloseIdleConnections()
+	wait.Sleep(ctx, WatchMapEndpoint.Wait/2+rand.N(WatchMapEndpoint.Wait/2))
 }
 
 // startWatching repeats poll, and serves RequestRefresh, until Close.

@@ -173,6 +173,8 @@ type MapDelta struct {
 	IsSubscribed bool `json:"is_subscribed,omitempty"`
 	// ReconnectPeriod is the time over which the controller's clients must spread their long polls after a failure.
 	ReconnectPeriod time.Duration `json:"reconnect_period,omitempty"`
+	// IsCrowded means that the controller has too few descriptors to hold the poll. The client disconnects until its next one.
+	IsCrowded bool `json:"is_crowded,omitempty"`
 	// IsFull means that Nodes and Groups replace the client's, and do not add to them.
 	IsFull   bool              `json:"is_full,omitempty"`
 	Nodes    []*cluster.Node   `json:"nodes,omitempty"`

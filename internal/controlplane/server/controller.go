@@ -36,6 +36,9 @@ type Config struct {
 	TrustedKeyID string
 	// Monitor, if set, serves the process's metrics and readiness.
 	Monitor *monitoring.Monitor
+
+	// maxWatchCount, unless it is 0, replaces the limit on held polls that follows from the descriptor limit.
+	maxWatchCount int
 }
 
 type controller struct {
@@ -60,6 +63,8 @@ type controller struct {
 
 	// watchCount is the number of held polls of clients.
 	watchCount atomic.Int64
+	// maxWatchCount is that of Config.
+	maxWatchCount int
 
 	addressChanges addressChanges
 	// earlierBuildWaitEnd is nil until checkBuildMayStart has first delayed a process.
@@ -100,6 +105,7 @@ func Run(ctx context.Context, config Config) error {
 				secrets: secrets, credentials: credentials, logger: config.Logger, member: mirror.Member, peers: peers, mirror: mirror,
 				writer: etcdmember.NewWriter(mirror, secrets.AdminKey), scans: newScanLimiter(),
 				replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter), trustedKeyID: config.TrustedKeyID,
+				maxWatchCount: config.maxWatchCount,
 			}
 			c.health = health.NewMonitor(peers, mirror, c.writer, c.listFindings)
 			config.Monitor.SetSource(c)

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/resource"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/recovery"
@@ -52,10 +54,23 @@ func (c *controller) getMap(ctx context.Context, from caller, request *api.MapRe
 	return c.buildDelta(from, request, true)
 }
 
+// getMaxWatchCount leaves a quarter of the port's connections to nodes, gateways, logins and lookups.
+func (c *controller) getMaxWatchCount() int {
+	return cmp.Or(c.maxWatchCount, resource.ShareMainPort.CountDescriptors()*3/4)
+}
+
 func (c *controller) watchMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
-	c.watchCount.Add(1)
+	watchCount := c.watchCount.Add(1)
 	defer c.watchCount.Add(-1)
-	return c.waitForDelta(ctx, from, *request, api.WatchMapEndpoint.Wait)
+	// A client of release 0.2.0 would repeat its poll at once.
+	if int(watchCount) <= c.getMaxWatchCount() || from.build.MaxVersion < 5 {
+		return c.waitForDelta(ctx, from, *request, api.WatchMapEndpoint.Wait)
+	}
+	delta, err := c.buildDelta(from, request, true)
+	if err == nil {
+		delta.IsCrowded = true
+	}
+	return delta, err
 }
 
 // waitForDelta returns the first delta that is not empty, or an empty one after timeout or a change of leader.

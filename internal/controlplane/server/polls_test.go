@@ -3,6 +3,9 @@ package server
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -119,4 +122,41 @@ func TestClientLearnsTheChangesThatItMissedBeforeARestart(t *testing.T) {
 	require.ErrorIs(t, getError(client.GetKey(t.Context(), key.ID)), api.ErrNotFound)
 	require.ErrorIs(t, getError(client.ResolveAllocation(t.Context(), "deleted")), api.ErrNotFound)
 	require.Greater(t, client.GetGroup(film.ID.Group).Epoch, film.ID.CreationEpoch)
+}
+
+// startCountingProxy forwards connections to address. It counts those that were opened, and those that the client has closed.
+func startCountingProxy(t *testing.T, address string) (proxyAddress string, openedCount, closedCount *atomic.Int32) {
+	listener, openedCount, closedCount := listenOnLoopback(t), new(atomic.Int32), new(atomic.Int32)
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			openedCount.Add(1)
+			go func() {
+				defer closedCount.Add(1)
+				defer func() { _ = client.Close() }()
+				if server, err := new(net.Dialer).DialContext(t.Context(), "tcp", address); err == nil {
+					go func() { _, _ = io.Copy(client, server) }()
+					_, _ = io.Copy(server, client)
+					_ = server.Close()
+				}
+			}()
+		}
+	}()
+	return listener.Addr().String(), openedCount, closedCount
+}
+
+func TestClientBeyondTheLimitOnPollsDisconnectsBetweenItsCalls(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.stopAllControllers()
+	c.configs[0].maxWatchCount = -1
+	c.startAllControllers()
+	c.startNodes(cluster.MemberCount)
+	address, openedCount, closedCount := startCountingProxy(t, c.addresses[0])
+	user := c.connectKey(c.createKeyForAllocations("film", "sequel"), address)
+	for _, name := range []string{"film", "sequel"} {
+		allocation, err := user.ResolveAllocation(t.Context(), name)
+		require.NoError(t, err)
+		require.NotNil(t, user.GetGroup(allocation.ID.Group))
+		waitUntil(t, func() bool { return closedCount.Load() == openedCount.Load() })
+	}
 }
