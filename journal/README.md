@@ -106,7 +106,9 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [operations](operations.md) | Metrics, shutdown and the dashboard | Superseded in part by [health-model.md](health-model.md), for metrics and alerts |
 | [control-plane-packages](control-plane-packages.md) | The controller is divided into packages that own their state | Current |
 | [recovery-without-force](recovery-without-force.md) | A recovery waits until each holder is heard or declared lost | Current |
-| [control-changes-on-nodes](control-changes-on-nodes.md) | Nodes sync keys, grants and the pause of repair | Current |
+| [control-changes-on-nodes](control-changes-on-nodes.md) | Nodes sync keys, grants and the pause of repair | Superseded in part by [key-creation.md](key-creation.md), for the shard and the round of a new key |
+| [key-creation](key-creation.md) | Consecutive keys share a shard, and a creation waits only for its recorders | Current |
+| [client-maps](client-maps.md) | Clients subscribe to their allocations, and a starting controller replays its change log | Current |
 | [status-evidence](status-evidence.md) | The status asserts only what it has measured | Current |
 | [placement-by-bytes](placement-by-bytes.md) | Slots are placed and balanced by bytes | Current |
 

@@ -1,6 +1,6 @@
 # The nodes sync every control change
 
-Status: current
+Status: superseded in part by [key-creation.md](key-creation.md), for the shard and the round of a new key
 
 **Problem.** The nodes had a copy of the groups, names and revocations, but not of the keys, grants or the pause of repair. Controllers with old disks lost those,
 and made a revoked admin key valid again if its successor was lost. Four smaller holes had the same cause: an answer relied on what only the controllers had.
