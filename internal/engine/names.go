@@ -23,6 +23,9 @@ func (h *Handle) ResolveID(ctx context.Context, access api.Access) (cluster.Allo
 	return entry.ID, err
 }
 
+// ExpectWrite takes the ballot in the background, or connects to the allocation's home, so that a write which follows soon needs neither.
+func (e *Engine) ExpectWrite(id cluster.AllocationID) { e.router.ExpectWrite(id) }
+
 // ResolveName returns the catalog entry of name, or ErrAllocationNotFound.
 func (e *Engine) ResolveName(ctx context.Context, name string) (api.Allocation, error) {
 	entry, err := e.control.ResolveAllocation(ctx, name)

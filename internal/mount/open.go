@@ -93,6 +93,7 @@ func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags 
 		if err := f.refreshQuota(ctx, n.volume); err != nil {
 			return err
 		}
+		n.volume.Handle.GetEngine().ExpectWrite(n.volume.Allocation)
 	}
 	var h *fileHandle
 	refused, lastLookup := f.takeReopening(header.Pid)

@@ -68,13 +68,13 @@ var _ = registerMutants([]mutant{
 	},
 	{"epoch-from-rejection", "TestEpochFromRejection", []edit{
 		{prepareFile, "group.Epoch < c.getRequiredEpoch()", "group.Epoch < c.allocation.CreationEpoch"},
-		{prepareFile, "Epoch: group.Epoch,", "Epoch: max(group.Epoch, c.getRequiredEpoch()),"},
+		{prepareFile, "c.reserveBallot(group.Epoch)", "c.reserveBallot(max(group.Epoch, c.getRequiredEpoch()))"},
 	}},
-	{"replan-in-same-ballot", "TestReplanInSameBallot", []edit{{prepareFile, "c.highestBallot = cluster.Ballot{", `
+	{"replan-in-same-ballot", "TestReplanInSameBallot", []edit{{prepareFile, "return cluster.Ballot{Epoch: epoch,", `
 		if c.highestBallot.Coordinator == c.id {
-			counter = c.highestBallot.Counter
+			c.lastCounter = c.highestBallot.Counter
 		}
-		c.highestBallot = cluster.Ballot{`}}},
+		return cluster.Ballot{Epoch: epoch,`}}},
 	{
 		"accept-undoes-committed", "TestAcceptUndoesCommitted", []edit{
 			{voteFile, "batch.Version <= committed && !r.hasBatch(batch.GetHead())", "batch == nil"},

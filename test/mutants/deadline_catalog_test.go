@@ -28,7 +28,7 @@ var _ = registerMutants([]mutant{
 		{"transport/rpc/server_connection.go", "announcedCount != c.activeCount", "announcedCount < c.activeCount"},
 	}},
 	{"prune-uses-an-idle-ballot", "internal/replication/coordinator.TestPruneWithoutAQuorumLeavesListingsReadable", []edit{
-		{"replication/coordinator/coordinator.go", "s.Operation.Author == history.CollectorAuthor", "false"},
+		{idleBallotFile, "s.Operation.Author == history.CollectorAuthor", "false"},
 	}},
 	{"read-ignores-deadline", "internal/engine/router.TestShortReadsDoNotDelayRefusal", []edit{
 		{"replication/coordinator/read.go", "return options.Deadline != 0 &&", "return false &&"},

@@ -16,6 +16,8 @@ type route struct {
 	home wire.Home
 	// displaced is a home that the members should not name, or zero.
 	displaced wire.Home
+	// hasPassedHome means that a preferred home is suspected.
+	hasPassedHome bool
 }
 
 func (w *routedWrite) chooseRoute(now time.Duration) route {
@@ -59,6 +61,7 @@ func (w *routedWrite) findUsableHome(hint *holderHint, now time.Duration, prefer
 		}
 		if home != r.config.Self && r.getPeer(home).isSuspected() {
 			r.probeHome(home)
+			chosen.hasPassedHome = chosen.hasPassedHome || first.IsZero()
 			// A recent suspicion displaces nothing: members that still hear from the home are better evidence than one timeout.
 			if isFirstDisplaced := chosen.displaced == w.failedHome; isFirstDisplaced && r.getPeer(home).isHung(now) {
 				chosen.displaced = home
@@ -92,7 +95,7 @@ func (r *Router) avoidStarvedHome(chosen route, next wire.Home) route {
 // rankHomes iterates over the allocation's homes in order of preference. For a Go client, the members follow the gateways.
 func (r *Router) rankHomes(allocation cluster.AllocationID, hint *holderHint, now time.Duration, prefersMembers bool) iter.Seq[wire.Home] {
 	return func(yield func(wire.Home) bool) {
-		if hint != nil && !hint.home.IsZero() && !yield(hint.home) {
+		if r.isHintUsable(hint, now) && !yield(hint.home) {
 			return
 		}
 		// Gateways that cannot reach each other would displace each other forever. A member is a home that all of them reach.

@@ -64,15 +64,17 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 	allocation, submission := request.Allocation, &coordinator.Submission{
 		Operation: request.Operation, Payloads: request.Payloads, ConfirmedEpoch: request.ConfirmedEpoch, KnownVersionFixed: true,
 		BaseVersionFixed: request.BaseVersionFixed, Timeout: request.Timeout,
-		Displaced: request.Displaced, FailsWithoutQuorum: request.FailsWithoutQuorum,
+		Displaced: request.Displaced, FailsWithoutQuorum: request.FailsWithoutQuorum, YieldsIfBusy: request.YieldsIfBusy,
 	}
 	submission.InitStartTime(r.findStartTime(request))
 	target := r.coordinators.getEntry(allocation)
 	sendReply := func(ended wire.Attempt) {
-		isCongested := ended.Err == nil && target.GetPendingBytes() >= congestedBytes
-		reply(&wire.WriteReply{
-			Attempt: ended, HomeState: r.getHomeState(), KnownVersion: target.GetKnownVersion(), IsCongested: isCongested,
-		})
+		answer := &wire.WriteReply{Attempt: ended, HomeState: r.getHomeState(), KnownVersion: target.GetKnownVersion()}
+		if ended.Err == nil {
+			answer.IsCongested, answer.IsBusy = target.GetPendingBytes() >= congestedBytes, target.IsBusy()
+			answer.GroupLoad = new(r.env.GetGroupLoad(r.env.Directory.GetGroup(allocation.Group)).Encode())
+		}
+		reply(answer)
 	}
 	if request.SentBefore.ClockID != r.clockID {
 		sendReply(wire.Attempt{Err: errClockUnknown})

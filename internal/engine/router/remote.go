@@ -46,6 +46,7 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 	request := &wire.WriteRequest{
 		Allocation: w.Allocation, Operation: s.Operation, Payloads: s.Payloads, ConfirmedEpoch: s.ConfirmedEpoch,
 		BaseVersionFixed: s.BaseVersionFixed, Timeout: s.Timeout, Displaced: s.Displaced, FailsWithoutQuorum: s.FailsWithoutQuorum,
+		YieldsIfBusy: s.YieldsIfBusy,
 	}
 	request.Age = max(wire.GetAge(a.sentAt.elapsed, w.startedAt), 0)
 	// On a slow link, even the reading of a refusal is not precise, and no better one exists.
@@ -81,6 +82,12 @@ func (a *remoteAttempt) receiveReply(err error) {
 		a.peer.clock.addReading(a.reply.Clock, a.sentAt, w.router.readLocalTime())
 		a.peer.recordReply(a.reply.HomeState)
 		w.entry.ObserveVersion(a.reply.KnownVersion)
+		if ended.Err == nil {
+			w.entry.recordWriters(wire.HomeReport{IsBusy: a.reply.IsBusy, Home: a.home}, w.router.getElapsed())
+		}
+		if a.reply.GroupLoad != nil {
+			w.router.env.RecordGroupLoad(w.Allocation.Group, *a.reply.GroupLoad)
+		}
 		if a.reply.IsCongested {
 			w.entry.congestedUntil.Store(int64(w.router.getElapsed() + congestionPeriod))
 		}

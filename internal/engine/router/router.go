@@ -3,7 +3,8 @@
 // Ballots make any choice safe, but competing coordinators preempt each other. One rule makes the processes agree:
 //
 //   - A write goes to the first usable home: the one that members last named for its allocation, then the gateways in
-//     the allocation's rendezvous order. A Go client coordinates its own writes until it meets another writer.
+//     the allocation's rendezvous order. A Go client coordinates its own writes, unless it collides with another writer
+//     or the members report that the allocation is busy.
 //   - While members hear from the home that holds the ballot, they name it to a contender instead of promising.
 //     The contender's writes then go there, unless their origin has found that home unusable and displaces it.
 //
@@ -73,8 +74,8 @@ func New(config Config) *Router {
 	r.clockID = r.env.Clock.GetWallTime().UnixNano()
 	options := coordinator.Options{Home: config.Self, YieldsToHolder: true}
 	if r.isGoClient() {
-		// Others may have written meanwhile. A copy under the lost ballot would fix a known version that is
-		// stale by now, and its repetition would have an unknown outcome. A home is nearly always the only writer.
+		// Others may have written meanwhile. Without a fallback, a copy under the lost ballot would fix a known version that
+		// is stale by now, and its repetition would have an unknown outcome. A home is nearly always the only writer.
 		options.MaxIdleTime = idlePeriod
 	}
 	r.coordinators = coordinatorTable{env: r.env, options: options, capacity: int64(config.CoordinatorCapacity)}

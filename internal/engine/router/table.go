@@ -3,7 +3,6 @@ package router
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
@@ -22,29 +21,6 @@ type entry struct {
 	isRecentlyUsed   atomic.Bool
 }
 
-// holderHint says that another coordinator is writing. home is zero if that one takes no forwarded writes.
-type holderHint struct {
-	home      wire.Home
-	expiresAt time.Duration
-	// wasSuspected means that members still heard from home while this process did not.
-	wasSuspected bool
-}
-
-// getHolder returns nil unless a hint is in force.
-func (e *entry) getHolder(now time.Duration) *holderHint {
-	if hint := e.holder.Load(); hint != nil && now < hint.expiresAt {
-		return hint
-	}
-	return nil
-}
-
-// extendHolder makes hint last for idlePeriod from now, unless another has replaced it.
-func (e *entry) extendHolder(hint *holderHint, now time.Duration) {
-	if hint.expiresAt-now < idlePeriod-checkInterval {
-		e.holder.CompareAndSwap(hint, &holderHint{home: hint.home, expiresAt: now + idlePeriod, wasSuspected: hint.wasSuspected})
-	}
-}
-
 // coordinatorTable maps allocations to entries. Eviction needs no reference counts: a
 // caller that still holds an evicted coordinator merely competes with its successor for the ballot.
 type coordinatorTable struct {
@@ -61,7 +37,13 @@ type coordinatorTable struct {
 func (t *coordinatorTable) getEntry(allocation cluster.AllocationID) *entry {
 	stored, isLoaded := t.entries.Load(allocation)
 	if !isLoaded {
-		created := &entry{Coordinator: coordinator.NewCoordinator(t.env, allocation, t.options)}
+		created, options := new(entry), t.options
+		options.ObserveWriters = func(report wire.HomeReport) {
+			now := t.env.Clock.GetElapsed()
+			created.recordKnownVersion(now)
+			created.recordWriters(report, now)
+		}
+		created.Coordinator = coordinator.NewCoordinator(t.env, allocation, options)
 		stored, isLoaded = t.entries.LoadOrStore(allocation, created)
 	}
 	found := stored.(*entry)

@@ -21,8 +21,10 @@ const (
 
 var errResultPruned = errors.New("members no longer have the result of an earlier attempt")
 
-func (w *routedWrite) recordKnownVersion() {
-	w.entry.versionExpiresAt.Store(int64(w.router.getElapsed() + maxKnownVersionAge))
+func (e *entry) recordKnownVersion(now time.Duration) {
+	if expiresAt := int64(now + maxKnownVersionAge); expiresAt-e.versionExpiresAt.Load() > int64(idlePeriod) {
+		e.versionExpiresAt.Store(expiresAt)
+	}
 }
 
 func (w *routedWrite) needsVersionRefresh(now time.Duration) bool {
@@ -41,12 +43,7 @@ func (w *routedWrite) refreshKnownVersion() {
 	})
 	w.interruptStep, w.isVersionRefreshed = resume, true
 	w.router.env.Clock.AfterFunc(refreshTimeout, func() { w.events.Run(resume) })
-	w.entry.RefreshKnownVersion(func(err error) {
-		if err == nil {
-			w.recordKnownVersion()
-		}
-		w.events.Run(resume)
-	})
+	w.entry.RefreshKnownVersion(func(error) { w.events.Run(resume) })
 }
 
 // searchLog finds the result of an unresolved copy, in the batches from version on, after a later copy was decided as stale.

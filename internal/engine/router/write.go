@@ -22,6 +22,8 @@ const (
 	maxQuorumFailures = 3
 	// maxRepeatCount bounds the new operations for one write, after decided copies that the members did not evaluate.
 	maxRepeatCount = 64
+	// maxYieldingAttempts allows for a refusal by the members, and for one by a home that has to date the write.
+	maxYieldingAttempts = 3
 	// maxTimeoutRestarts bounds the attempts whose confirmation restarts the timeout.
 	maxTimeoutRestarts = 8
 	// Each of the first maxContendedAttempts restarts the timeout if a quorum has answered it, and it took at least minSlowAttempt.
@@ -175,6 +177,8 @@ func (w *routedWrite) startAttempt() {
 	}
 	s.KnownVersionFixed = w.hasUnresolvedCopy
 	s.Timeout, s.Displaced = w.getTimeout(now), chosen.displaced
+	// Members may disagree on a holder between its writes, so only the first attempts defer to one that is silent.
+	s.YieldsIfBusy = !chosen.hasPassedHome && w.attemptCount <= maxYieldingAttempts && w.firstBypassAt == 0 && w.quorumFailure == nil
 	s.FailsWithoutQuorum = w.mayTryAnotherCoordinator(chosen.home)
 	if chosen.home == w.router.config.Self {
 		w.submitLocally()
@@ -190,7 +194,12 @@ func (w *routedWrite) submitLocally() {
 			w.endAttempt(self, makeAttempt(s, history.Result{}, w.cancelCause))
 		}
 	}
-	w.router.submitToCoordinator(w.entry, s, func(ended wire.Attempt) { w.events.Run(func() { w.endAttempt(self, ended) }) })
+	w.router.submitToCoordinator(w.entry, s, func(ended wire.Attempt) {
+		if ended.Err == nil && !self.IsZero() {
+			w.entry.recordWriters(wire.HomeReport{IsBusy: w.entry.IsBusy(), Home: self}, w.router.getElapsed())
+		}
+		w.events.Run(func() { w.endAttempt(self, ended) })
+	})
 }
 
 // endAttempt ends the write, or begins its next attempt.
@@ -200,7 +209,7 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	w.extendDeadline(home, ended, now-w.attemptStartedAt)
 	switch err := ended.Err; {
 	case err == nil:
-		w.recordKnownVersion()
+		w.entry.recordKnownVersion(now)
 		w.handleResult(home, ended.Result, now)
 	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
 		// The reply to a probe has no known version. A home's own errClockUnknown arrives as ErrVersionBehind, with one.
@@ -293,7 +302,11 @@ func (w *routedWrite) renewHolder(home wire.Home, result history.Result, now tim
 }
 
 func (w *routedWrite) setHolder(home wire.Home, now time.Duration) {
-	w.entry.holder.Store(&holderHint{home: home, expiresAt: now + idlePeriod, wasSuspected: w.router.getPeer(home).isSuspected()})
+	hint := &holderHint{home: home, expiresAt: now + idlePeriod, wasSuspected: w.router.getPeer(home).isSuspected()}
+	if previous := w.entry.getHolder(now); previous != nil && previous.isBusy {
+		hint.expiresAt, hint.isBusy = now+busyPeriod, true
+	}
+	w.entry.holder.Store(hint)
 }
 
 // retryAfterDetour follows the first hint at once. Further ones mean that homes disagree, which takes time to settle.

@@ -4,12 +4,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // holdPeriod is how long a member names a silent holder. It is below the time in which origins
 // bypass a home, so the writes of one that hangs do not wait for it. No safety rule depends on it.
 const holdPeriod = 30 * time.Millisecond
+
+// busyHoldPeriod replaces holdPeriod in a busy allocation, for a contender whose origin has found no fault with the holder.
+const busyHoldPeriod = 2 * time.Second
 
 // A holder is within a round from its promise to its first Accept, and while its batches are tentative. It is silent then
 // for as long as the slowest member of its quorum takes, and a single promise to a contender would cost it its ballot.
@@ -44,6 +48,7 @@ type ballotHolder struct {
 	takenOverAt   time.Duration
 	// peakSilence is the longest recent silence of a holder within a round, as of peakAt.
 	peakSilence, peakAt time.Duration
+	writers             writerMeter
 	// heardAt is an elapsed time.
 	heardAt atomic.Int64
 	// unansweredCount requests of the holder wait for this member's disk, so its silence is not its own.
@@ -78,7 +83,25 @@ func (h *ballotHolder) shouldRefuse(request *wire.Prepare, hasTail bool, now tim
 	// A holder that only renews its ballot is no contender. If the members that have its Prepare treated it as one, both homes would lose.
 	isEstablished := h.hasSentAccept || (h.acceptedAt != 0 && now-h.acceptedAt < roundHold)
 	isOutranked := !isEstablished && request.Home.Outranks(h.home) && request.Home != h.displaced
+	if report := h.getReport(now); request.YieldsIfBusy && report.IsBusy && (request.Home.IsZero() || (isOtherHome && report.Home == h.home)) {
+		return true
+	}
 	return request.YieldsToHolder && isOtherHome && isHeld && !isOutranked
+}
+
+// getReport names only a home that has used its ballot recently.
+func (h *ballotHolder) getReport(now time.Duration) (report wire.HomeReport) {
+	if report.IsBusy = h.writers.isBusy(now); report.IsBusy && h.acceptedAt != 0 && now-h.acceptedAt < busyHoldPeriod {
+		report.Home = h.home
+	}
+	return report
+}
+
+// recordContender counts a Prepare that arrives before the holder's first Accept. Writers that preempt each other write nothing.
+func (h *ballotHolder) recordContender(request *wire.Prepare, promised cluster.Ballot, now time.Duration) {
+	if !h.hasSentAccept && h.isActive(now) && request.YieldsToHolder && request.Ballot.Coordinator != promised.Coordinator {
+		h.writers.recordChange(now)
+	}
 }
 
 func (h *ballotHolder) isInRound(hasTail bool) bool {
@@ -112,7 +135,7 @@ func (h *ballotHolder) recordPromise(request *wire.Prepare, now time.Duration) {
 		h.acceptedAt = 0
 	}
 	h.hasSentAccept, h.displaced = false, request.Displaced
-	if home != h.home || !h.isActive(now) {
+	if home != h.home || home.IsZero() || !h.isActive(now) {
 		h.home = home
 		h.heardAt.Store(int64(now))
 	}

@@ -114,7 +114,7 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		n.commitWithoutWait(entry, *request.Decided)
 	}
 	reply := entry.replica.BeginRead(request)
-	reply.RunID = n.runID
+	reply.RunID, reply.Writers = n.runID, entry.holder.getReport(n.env.Clock.GetElapsed())
 	read := pendingRead{request: request, reply: reply, responder: responder, slot: entry.replica.GetHeader().Slot}
 	if request.WithLog {
 		read.arrivedAt = n.env.Clock.GetElapsed()

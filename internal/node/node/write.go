@@ -67,33 +67,55 @@ func (n *Node) serveBallot(
 
 func (n *Node) servePrepare(request *wire.Prepare, version wire.Version, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
-		if entry.holder.shouldRefuse(request, entry.hasTail(), now) {
-			return entry.replica.RefusePrepare(entry.holder.home), false
-		}
-		if ballot, isFound := entry.replica.FindUnreadableTail(version); isFound {
-			// A promise would fence a coordinator that can decide the tail, for one that cannot. The sender repeats its request.
-			if n.repairer.HasStalledTail(request.Allocation, coordinator.MinRecoveryDelay) {
-				n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot, ballot)
-			}
-			return &wire.PrepareReply{Status: wire.StatusNotReady}, false
-		}
-		reply := entry.replica.Prepare(request)
-		reply.OfferedFormat = entry.replica.GetOfferedFormat(n.catalog.GetClusterVersion())
-		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
-		if reply.Promised == request.Ballot {
-			entry.holder.recordPromise(request, now)
-			reply.Log = entry.replica.GetReplyLog(now, request.LogAge)
-		}
-		return reply, false
+		return n.handlePrepare(entry, request, version, now), false
 	})
+}
+
+func (n *Node) handlePrepare(entry *cacheEntry, request *wire.Prepare, version wire.Version, now time.Duration) *wire.PrepareReply {
+	if entry.holder.shouldRefuse(request, entry.hasTail(), now) {
+		reply := entry.replica.RefusePrepare(entry.holder.home)
+		reply.IsBusy = entry.holder.writers.isBusy(now)
+		return reply
+	}
+	if ballot, isFound := entry.replica.FindUnreadableTail(version); isFound {
+		// A promise would fence a coordinator that can decide the tail, for one that cannot. The sender repeats its request.
+		if n.repairer.HasStalledTail(request.Allocation, coordinator.MinRecoveryDelay) {
+			n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot, ballot)
+		}
+		return &wire.PrepareReply{Status: wire.StatusNotReady}
+	}
+	entry.holder.recordContender(request, entry.replica.GetHeader().Promised, now)
+	reply := entry.replica.Prepare(request)
+	reply.OfferedFormat = entry.replica.GetOfferedFormat(n.catalog.GetClusterVersion())
+	reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
+	if reply.Promised == request.Ballot {
+		entry.holder.recordPromise(request, now)
+		reply.Log = entry.replica.GetReplyLog(now, request.LogAge)
+	}
+	return reply
+}
+
+// isFallbackValid establishes for the fallback of request what serveBallot and the sender's grant establish for a Prepare.
+func (n *Node) isFallbackValid(request *wire.Accept) bool {
+	fallback := request.Fallback
+	return fallback == nil || (fallback.Allocation == request.Allocation && fallback.Ballot.Epoch == request.Ballot.Epoch &&
+		wire.IsCounterAllowed(fallback.Ballot.Counter, n.env.Clock))
 }
 
 // serveAccept starts a catch-up if the member is behind. The coordinator
 // retries, so the member counts toward its quorum a round trip later.
 func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt) wire.Status {
+	if !n.isFallbackValid(request) {
+		return wire.StatusInvalid
+	}
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
-		hadTail := entry.hasTail()
+		hadTail, knownVersion := entry.hasTail(), entry.replica.GetHead().Version
 		reply := entry.replica.Accept(request)
+		if reply.Status == wire.StatusPreempted && request.Fallback != nil {
+			reply.Fallback = n.handlePrepare(entry, request.Fallback, wire.MaxVersion, now)
+		}
+		entry.replica.VisitWriters(knownVersion, func(origin uint64) { entry.holder.writers.recordWrite(origin, now) })
+		reply.IsBusy = entry.holder.writers.isBusy(now)
 		reply.Elapsed, reply.OfferedFormat = now, entry.replica.GetOfferedFormat(n.catalog.GetClusterVersion())
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if hasOperations(reply) && !request.Recovery {

@@ -99,9 +99,9 @@ func (t *term) resolveBase(s *Submission) bool {
 	return true
 }
 
-// getLogAge returns how far back the members' logs must reach for the queued writes.
+// getLogAge returns how far back the members' logs must reach for the pending writes.
 func (c *Coordinator) getLogAge() (age time.Duration) {
-	for _, s := range c.queue {
+	for s := range c.listPending {
 		if !s.BaseVersionFixed {
 			age = max(age, c.now-s.startedAt)
 		}
@@ -191,6 +191,10 @@ func (c *Coordinator) sendProbes(t *term, slots cluster.SlotSet, request *wire.R
 // announceAbandonment tells the members that the term's undecided batches were not acknowledged, whoever holds them.
 func (c *Coordinator) announceAbandonment(t *term) {
 	if !t.isActive() || t.head.Version <= t.getAcknowledgedVersion() {
+		return
+	}
+	if t.fallback != nil && t.getUndecided()[0].delivery.isReplaced {
+		// The hashes show that such a batch is not in the history.
 		return
 	}
 	abandonment := &wire.Abandonment{Ballot: t.ballot, Version: t.getAcknowledgedVersion()}

@@ -82,7 +82,9 @@ func (c *Coordinator) advanceChain(t *term) {
 		// No other coordinator competes.
 		c.endTerm()
 	case isFinished:
-		c.yieldTerm()
+		if !c.adoptFallback(t) {
+			c.yieldTerm()
+		}
 	case !hasQuorum && isDrained, isDrained && len(c.queue) > 0:
 		// What still waits needs the fresh evidence of a Prepare.
 		c.endTerm()
@@ -150,9 +152,9 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock)
 	fragments := make([]erasure.WideFragments, 0, len(writes))
 	for i, s := range writes {
-		if !s.KnownVersionFixed {
+		if !s.KnownVersionFixed || (s.hasOwnKnownVersion && !s.MayBeApplied()) {
 			// Every copy of the operation will be above a decided version, unlike a tentative one.
-			s.Operation.KnownVersion, s.KnownVersionFixed = t.decided.Version, true
+			s.Operation.KnownVersion, s.KnownVersionFixed, s.hasOwnKnownVersion = t.decided.Version, true, true
 		}
 		fragments = encodeInlineBlobs(fragments, s, c.env.IDs, &batch)
 		batch.Operations[i] = s.Operation
@@ -170,6 +172,10 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 		s.deliveries = append(s.deliveries, entry.delivery)
 	}
 	entry.submissions, t.undone = slices.Concat(writes, recoveries), nil
+	if t.wasIdle && !slices.ContainsFunc(entry.submissions, func(s *Submission) bool { return !t.mayUseFallback(s) }) {
+		t.fallback = c.makeFallback(t)
+	}
+	t.wasIdle = false
 	c.extendCertifiable(t)
 	return true
 }
@@ -247,6 +253,9 @@ func (c *Coordinator) decideBatches(t *term) {
 	}
 	t.expireSpaceReports(c.now, last.batch.Version)
 	t.decided = last.batch.GetHead()
+	if f := t.fallback; f != nil && f.version <= t.decided.Version {
+		t.fallback, c.hasOtherWriter = nil, c.hasOtherWriter && f.sentAt-max(c.progressAt, t.confirmedAt) < time.Second
+	}
 	t.decidedAt, t.hasWriteSinceDecision = c.now, false
 	t.evidence.recordDecision(c.now, t.decided.Version)
 	t.recordDecisionTime(c.now - last.createdAt)

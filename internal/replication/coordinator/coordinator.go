@@ -47,6 +47,9 @@ type Options struct {
 	YieldsToHolder bool
 	// MaxIdleTime, unless 0, makes a write take a new ballot if the present one has been idle for longer.
 	MaxIdleTime time.Duration
+	// ObserveWriters, unless nil, gets the members' report after each read, and if they refuse a Prepare because the allocation is busy.
+	// GetKnownVersion is current then. It must not call the coordinator.
+	ObserveWriters func(wire.HomeReport)
 }
 
 // Coordinator runs the writes and reads of one allocation. It is safe for
@@ -61,6 +64,7 @@ type Coordinator struct {
 	id           uint64
 	knownVersion atomic.Uint64
 	refresh      versionRefresh
+	isBusy       atomic.Bool
 
 	mutex sync.Mutex
 	// now is the time of the event that is being handled.
@@ -75,7 +79,12 @@ type Coordinator struct {
 	term          *term
 	termCount     uint64
 	highestBallot cluster.Ballot
-	runs          runTracker
+	// lastCounter is the highest that a ballot of this coordinator has had, also one of a fallback.
+	lastCounter     uint64
+	submissionCount uint64
+	// hasOtherWriter means that the last idle ballot was lost.
+	hasOtherWriter bool
+	runs           runTracker
 	// relayTargets has the slots with a running historyRelay.
 	relayTargets cluster.SlotSet
 	// contentionLevel rises with each lost ballot and falls with each decision.
@@ -115,6 +124,15 @@ func (c *Coordinator) GetKnownVersion() uint64 { return c.knownVersion.Load() }
 // ObserveVersion records that version is decided.
 func (c *Coordinator) ObserveVersion(version uint64) { cluster.RaiseAtomic(&c.knownVersion, version) }
 
+// IsBusy returns wire.HomeReport.IsBusy as of the members' last reply to Accept, or their last refusal of Prepare.
+func (c *Coordinator) IsBusy() bool { return c.isBusy.Load() }
+
+func (c *Coordinator) reportWriters(report wire.HomeReport) {
+	if c.options.ObserveWriters != nil {
+		c.options.ObserveWriters(report)
+	}
+}
+
 // GetPendingBytes returns the size of the submissions that have not ended.
 func (c *Coordinator) GetPendingBytes() int {
 	c.mutex.Lock()
@@ -138,10 +156,14 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 	c.beginEvent()
 	defer c.endEvent()
 	s.done, s.submittedAt, s.firstTerm, s.preemptionCount = done, c.now, c.termCount+1, 0
-	if c.pendingCount == 0 && c.isTermOutdated(s) {
-		c.endTerm()
+	c.submissionCount++
+	s.index = c.submissionCount
+	if t := c.term; c.pendingCount == 0 && t != nil && t.isActive() {
+		if t.wasIdle = t.head == t.decided; s.isAhead || c.isTermOutdated(s) {
+			c.endTerm()
+		}
 	}
-	s.Holder = wire.Home{}
+	s.Holder, s.hasOwnKnownVersion = wire.Home{}, false
 	c.shortestTimeout = min(c.shortestTimeout, s.getTimeout())
 	c.pendingCount++
 	c.pendingBytes += s.byteCount
@@ -159,25 +181,6 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 		c.backoffUntil = min(c.backoffUntil, c.now+c.getShortBackoff())
 	}
 	c.queue = append(c.queue, s)
-}
-
-// isTermOutdated reports whether s should take a new ballot instead of trying the present one.
-func (c *Coordinator) isTermOutdated(s *Submission) bool {
-	t := c.term
-	if t == nil || !t.isActive() {
-		return false
-	}
-	if (c.options.MaxIdleTime != 0 && c.now-c.progressAt > c.options.MaxIdleTime) || c.hasMemberRestarted(t) {
-		return true
-	}
-	if s.Operation.Author == history.CollectorAuthor && c.now-c.progressAt > MaxBackgroundIdleTime {
-		return true
-	}
-	if base := s.Operation.BaseVersion; s.BaseVersionFixed && base != history.NoBaseVersion && base > t.head.Version {
-		return true
-	}
-	// If another ballot has decided a batch, a copy under this one would fail, and fix a known version that may be stale.
-	return c.GetKnownVersion() > t.head.Version || t.clock.mayHaveBeenSuspended(c.env.Clock.GetWallTime(), c.now)
 }
 
 // Recover completes or rolls back every tentative batch, and admits joining members, under a new ballot.

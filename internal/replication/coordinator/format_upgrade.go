@@ -22,11 +22,16 @@ func (u *formatUpgrade) recordOffer(slot cluster.Slot, format history.Format) {
 	u.offers[slot] = max(u.offers[slot], min(format, history.CurrentFormat))
 }
 
-// takeBatchFormat returns the format of the term's next batch.
-func (u *formatUpgrade) takeBatchFormat() history.Format {
+// getOfferedFormat returns the highest format that WriteQuorum members have offered.
+func (u *formatUpgrade) getOfferedFormat() history.Format {
 	offers := u.offers
 	slices.Sort(offers[:])
-	format := offers[cluster.MemberCount-cluster.WriteQuorum]
+	return offers[cluster.MemberCount-cluster.WriteQuorum]
+}
+
+// takeBatchFormat returns the format of the term's next batch.
+func (u *formatUpgrade) takeBatchFormat() history.Format {
+	format := u.getOfferedFormat()
 	if format < 5 && format <= max(u.sentFormat, history.BaseFormat) {
 		return history.BaseFormat
 	}

@@ -34,6 +34,7 @@ type preparation struct {
 	// held members named a home in their last reply. holder has the highest rank of those named.
 	held               cluster.SlotSet
 	holder             wire.Home
+	isBusy             bool
 	startedAt, retryAt time.Duration
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
@@ -70,14 +71,27 @@ func (c *Coordinator) startTerm() bool {
 		c.scheduleRetry()
 		return false
 	}
+	c.beginTerm(c.reserveBallot(group.Epoch), group, c.now)
+	return true
+}
+
+// reserveBallot returns a ballot that this coordinator has not used.
+func (c *Coordinator) reserveBallot(epoch cluster.Epoch) cluster.Ballot {
 	// The wall clock is only a guess at a counter that nobody has used: it saves a takeover one rejected round.
-	counter := max(c.highestBallot.Counter+1, wire.GetClockCounter(c.env.Clock))
-	c.highestBallot = cluster.Ballot{Epoch: group.Epoch, Counter: counter, Coordinator: c.id}
+	c.lastCounter = max(c.highestBallot.Counter+1, c.lastCounter+1, wire.GetClockCounter(c.env.Clock))
+	return cluster.Ballot{Epoch: epoch, Counter: c.lastCounter, Coordinator: c.id}
+}
+
+// beginTerm makes ballot, whose first Prepare has the elapsed time preparedAt, that of the present term.
+func (c *Coordinator) beginTerm(ballot cluster.Ballot, group *cluster.Group, preparedAt time.Duration) *term {
+	if c.highestBallot.IsBelow(ballot) {
+		c.highestBallot = ballot
+	}
 	c.termCount++
 	c.runs.readMap(c.env.Directory, group)
-	c.term = &term{number: c.termCount, ballot: c.highestBallot, group: group, prepare: &preparation{startedAt: c.now, quorumAt: never}}
-	c.term.evidence.preparedAt = c.now
-	return true
+	c.term = &term{number: c.termCount, ballot: ballot, group: group, prepare: &preparation{startedAt: preparedAt, quorumAt: never}}
+	c.term.evidence.preparedAt = preparedAt
+	return c.term
 }
 
 func (c *Coordinator) getRequiredEpoch() cluster.Epoch {
@@ -92,7 +106,7 @@ func (c *Coordinator) advancePrepare(t *term) {
 	case len(c.queue) == 0:
 		c.endTerm()
 	case hasEnoughReplies && p.mustYield(c.options.Home):
-		c.yieldToHolder(p.holder)
+		c.yieldToHolder(p)
 	case hasEnoughReplies && t.fenced != 0:
 		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
 		c.preemptedAt = c.now
@@ -115,11 +129,15 @@ func (c *Coordinator) isBlockedByHeldMinority(t *term) bool {
 	return p.held != 0 && p.plan == nil && selectHealthy(c.env.Transport, t.group, p.pending) == 0 && c.waitUntil(p.retryAt)
 }
 
-// yieldToHolder ends the term, and returns the submissions that may go to holder.
-func (c *Coordinator) yieldToHolder(holder wire.Home) {
+// yieldToHolder ends the term, and returns the submissions that may go to the holder, or to any home if that is zero.
+func (c *Coordinator) yieldToHolder(p *preparation) {
+	holder := p.holder
 	c.endTerm()
+	if c.isBusy.Store(p.isBusy); p.isBusy {
+		c.reportWriters(wire.HomeReport{IsBusy: true, Home: holder})
+	}
 	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
-		if s.isRecovery || s.Displaced == holder {
+		if !s.yieldsToHolder() || (s.Displaced == holder && !holder.IsZero()) {
 			return false
 		}
 		s.Holder = holder
@@ -208,33 +226,41 @@ func (c *Coordinator) sendPrepares(t *term) {
 	}
 	slots &^= p.withheld
 	p.pending |= slots
-	request := c.makePrepare(t)
+	request := c.makePrepare(t.ballot)
 	for slot := range slots.All() {
 		sentAt, reply := c.now, new(wire.PrepareReply)
 		c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
 			c.beginEvent()
 			defer c.endEvent()
 			c.unanswered.recordReply(slot)
-			if err == nil {
-				t.evidence.reports.addReport(baseReport{slot: slot, runID: reply.RunID, log: new(reply.Log), sentAt: sentAt, receivedAt: c.now})
-				t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
-			}
-			if c.term == t && !t.isActive() {
-				c.handlePrepareReply(t, slot, reply, err)
-			}
+			c.receivePrepareReply(t, slot, reply, err, sentAt, c.now)
 		})
 		c.recordSend(t, slot)
 	}
 }
 
-func (c *Coordinator) makePrepare(t *term) *wire.Prepare {
-	request := &wire.Prepare{Allocation: c.allocation, Ballot: t.ballot, Home: c.options.Home, YieldsToHolder: c.options.YieldsToHolder}
-	request.LogAge = c.getLogAge()
-	for _, s := range c.queue {
-		request.YieldsToHolder = request.YieldsToHolder && !s.isRecovery
+func (c *Coordinator) makePrepare(ballot cluster.Ballot) *wire.Prepare {
+	request := &wire.Prepare{Allocation: c.allocation, Ballot: ballot, Home: c.options.Home, LogAge: c.getLogAge()}
+	request.YieldsToHolder, request.YieldsIfBusy = c.options.YieldsToHolder, c.options.YieldsToHolder
+	for s := range c.listPending {
+		request.YieldsToHolder = request.YieldsToHolder && s.yieldsToHolder()
+		request.YieldsIfBusy = request.YieldsIfBusy && s.YieldsIfBusy
 		request.Displaced = cmp.Or(request.Displaced, s.Displaced)
 	}
 	return request
+}
+
+// receivePrepareReply also takes the log and the clock of a reply that arrives after the verdict.
+func (c *Coordinator) receivePrepareReply(
+	t *term, slot cluster.Slot, reply *wire.PrepareReply, err error, sentAt, receivedAt time.Duration,
+) {
+	if err == nil {
+		t.evidence.reports.addReport(baseReport{slot: slot, runID: reply.RunID, log: new(reply.Log), sentAt: sentAt, receivedAt: receivedAt})
+		t.clock.addSample(slot, reply.WallTime, sentAt, receivedAt)
+	}
+	if c.term == t && !t.isActive() {
+		c.handlePrepareReply(t, slot, reply, err)
+	}
 }
 
 func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire.PrepareReply, err error) {
@@ -263,6 +289,8 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 		}
 	case wire.StatusHeld:
 		p.held.Add(slot)
+		p.isBusy = p.isBusy || reply.IsBusy
+		c.ObserveVersion(reply.Committed.Version)
 		if reply.Holder.Outranks(p.holder) {
 			p.holder = reply.Holder
 		}
@@ -295,7 +323,7 @@ func (c *Coordinator) activateTerm(t *term) {
 		t.undone = slices.DeleteFunc(t.undone, func(id cluster.UniqueID) bool { return slices.Contains(kept.batch.Undone, id) })
 	}
 	t.evidence.recovered = plan.describeHistory()
-	if t.hasPipelineCapacity() && !c.appendBatch(t, getGroupHealth(c.env.Transport, t.group)) {
+	if !c.completeAheadSubmissions(t) && t.hasPipelineCapacity() && !c.appendBatch(t, getGroupHealth(c.env.Transport, t.group)) {
 		c.endTerm()
 	}
 }

@@ -150,6 +150,8 @@ type quorumRead struct {
 	// conclusion is set once, and runs after the mutex is released.
 	conclusion  func()
 	isConcluded bool
+	// isBallotConfirmed means that a quorum had promised nothing above the ballot of rule.leadership.
+	isBallotConfirmed bool
 }
 
 func (r *quorumRead) getMinInterval() time.Duration { return min(r.allowance, maxLoadedInterval) }
@@ -165,6 +167,9 @@ func (r *quorumRead) endEvent() {
 	r.mutex.Unlock()
 	if mustConclude {
 		r.timer.Stop()
+		if r.isBallotConfirmed {
+			r.coordinator.confirmBallot(r.rule.leadership.ballot, r.startedAt)
+		}
 		r.conclusion()
 	}
 }
@@ -334,6 +339,8 @@ func (r *quorumRead) adoptAnswer(reply *wire.ReadReply) {
 		return
 	}
 	r.coordinator.ObserveVersion(reply.AnswerVersion)
+	r.coordinator.reportWriters(r.rule.findWriters())
+	r.isBallotConfirmed = r.rule.leadership != nil && !r.rule.leadership.ballot.IsBelow(r.rule.getHighestPromise())
 	if r.options.writeStartedAt != nil {
 		r.result.Base = r.findBase(reply.AnswerVersion)
 	}

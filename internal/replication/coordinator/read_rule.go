@@ -69,6 +69,17 @@ func (r *readRule) getHighestPromise() (highest cluster.Ballot) {
 	return highest
 }
 
+// findWriters returns the report of a member with the highest promise. One that has restarted does not know that the allocation is busy.
+func (r *readRule) findWriters() (report wire.HomeReport) {
+	var highest cluster.Ballot
+	for slot := range r.replied.All() {
+		if reply := r.replies[slot]; reply.Writers.IsBusy && !reply.Promised.IsBelow(highest) {
+			report, highest = reply.Writers, reply.Promised
+		}
+	}
+	return report
+}
+
 func (r *readRule) collectCandidates() {
 	for slot := range r.replied.All() {
 		for _, batch := range r.replies[slot].Tentative {

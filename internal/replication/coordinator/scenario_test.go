@@ -330,6 +330,15 @@ func decodeRequest[T any, P interface {
 	return request
 }
 
+func (s *scenario) servePrepare(member *testMember, request *wire.Prepare) *wire.PrepareReply {
+	reply := member.replica.Prepare(request)
+	reply.RunID, reply.OfferedFormat = member.runID, member.replica.GetOfferedFormat(s.clusterVersion)
+	if reply.Promised == request.Ballot {
+		reply.Log = member.replica.GetReplyLog(s.recordReplies(), request.LogAge)
+	}
+	return reply
+}
+
 func (c *testClient) deliverMessage(message *testMessage) {
 	if c.isDenied && message.done != nil {
 		message.done(wire.ErrPermission)
@@ -340,15 +349,14 @@ func (c *testClient) deliverMessage(message *testMessage) {
 	defer c.scenario.recordReplies()
 	switch message.kind {
 	case wire.KindPrepare:
-		request := decodeRequest[wire.Prepare](t, message)
-		prepared := member.replica.Prepare(request)
-		prepared.OfferedFormat = member.replica.GetOfferedFormat(c.scenario.clusterVersion)
-		if reply = prepared; prepared.Promised == request.Ballot {
-			prepared.Log = member.replica.GetReplyLog(c.scenario.recordReplies(), request.LogAge)
-		}
+		reply = c.scenario.servePrepare(member, decodeRequest[wire.Prepare](t, message))
 		member.store.Sync()
 	case wire.KindAccept:
-		reply = member.replica.Accept(decodeRequest[wire.Accept](t, message))
+		request := decodeRequest[wire.Accept](t, message)
+		accepted := member.replica.Accept(request)
+		if reply = accepted; accepted.Status == wire.StatusPreempted && request.Fallback != nil {
+			accepted.Fallback = c.scenario.servePrepare(member, request.Fallback)
+		}
 		member.store.Sync()
 	case wire.KindCertify:
 		reply = member.replica.Certify(decodeRequest[wire.Certify](t, message))

@@ -60,6 +60,10 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		request.Batches[i] = entry.makePayload(slot, m.refusesFragments && entry.batch.Version <= t.certifiable)
 		entry.delivery.acceptCount++
 	}
+	fallback := t.takeFallback(slot)
+	if fallback != nil {
+		request.Fallback = fallback.request
+	}
 	m.sent, m.certificateSent, m.commitSent = t.head.Version, t.certifiable, t.decided.Version
 	m.callCount++
 	// The callback holds versions and counters, not entries, so a hung member does not retain fragments.
@@ -75,9 +79,18 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		if isPermanentlyRejected(reply.Status, err) {
 			lastDelivery.acceptCount--
 		}
+		if err != nil {
+			// A reply that has failed to decode may have any fields.
+			*reply = wire.AcceptReply{}
+		}
+		if fallback != nil {
+			lastDelivery.isReplaced = lastDelivery.isReplaced || reply.IsReplaced
+			c.handleFallbackReply(fallback, slot, reply.Fallback)
+		}
 		if !c.handleAcceptReply(t, slot, certified, reply, err) {
 			return
 		}
+		c.isBusy.Store(reply.IsBusy)
 		m.memberTime, m.repliedAt = reply.Elapsed, c.now
 		m.accepted = max(m.accepted, last)
 		t.upgrade.recordOffer(slot, reply.OfferedFormat)

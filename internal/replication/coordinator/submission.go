@@ -31,6 +31,8 @@ type Submission struct {
 	Timeout time.Duration
 	// Displaced is a home to which the submission does not yield.
 	Displaced wire.Home
+	// YieldsIfBusy is that of wire.Prepare.
+	YieldsIfBusy bool
 	// FailsWithoutQuorum ends the submission at once if too many members are down or silent, because another process may reach them.
 	FailsWithoutQuorum bool
 	// Holder is an output. With wire.ErrContended, it is the home that the members named, if any.
@@ -42,6 +44,12 @@ type Submission struct {
 	submittedAt time.Duration
 	// isRecovery marks a submission without an operation, which only needs a batch of a new ballot to be decided.
 	isRecovery bool
+	// isAhead marks the recovery of PrepareAhead, which yields like a write, and needs no batch.
+	isAhead bool
+	// index counts the submissions of the coordinator.
+	index uint64
+	// hasOwnKnownVersion means that the coordinator has set Operation.KnownVersion during this submission.
+	hasOwnKnownVersion bool
 	// firstTerm is the first term whose Prepare was sent after the submission arrived.
 	firstTerm       uint64
 	preemptionCount int
@@ -65,13 +73,17 @@ func (s *Submission) InitStartTime(startedAt time.Duration) time.Duration {
 }
 
 // delivery counts the Accepts of one batch that a member may have stored.
-type delivery struct{ acceptCount int }
+type delivery struct {
+	acceptCount int
+	// isReplaced means that another batch is committed at its version, so that it can never be applied.
+	isReplaced bool
+}
 
 // countCopies returns the number of batches with the operation that a member may hold.
 func (s *Submission) countCopies() int {
 	count := s.settledCopyCount
 	for _, e := range s.deliveries {
-		if e.acceptCount > 0 {
+		if e.acceptCount > 0 && !e.isReplaced {
 			count++
 		}
 	}
@@ -83,6 +95,9 @@ func (s *Submission) isConfirmationOutdated(epoch cluster.Epoch) bool {
 	isResubmission := len(s.deliveries) > 0 || s.preemptionCount > 0
 	return s.ConfirmedEpoch != 0 && (s.ConfirmedEpoch != epoch || isResubmission)
 }
+
+// yieldsToHolder is false for a recovery, which a reader or the members wait for.
+func (s *Submission) yieldsToHolder() bool { return !s.isRecovery || s.isAhead }
 
 // MayBeApplied reports whether a member may hold the operation. It is valid once the submission has ended.
 func (s *Submission) MayBeApplied() bool { return s.countCopies() > 0 }

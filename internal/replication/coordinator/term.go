@@ -60,6 +60,11 @@ type term struct {
 	clock        groupClock
 	evidence     baseEvidence
 	upgrade      formatUpgrade
+	// confirmedAt is the start of the last read whose quorum had promised no higher ballot.
+	confirmedAt time.Duration
+	// wasIdle gives the next batch a fallback.
+	wasIdle  bool
+	fallback *fallback
 	// probed members owe the reply to a probe.
 	probed      cluster.SlotSet
 	lastProbeAt time.Duration

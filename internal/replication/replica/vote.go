@@ -13,7 +13,7 @@ import (
 
 // RefusePrepare returns the reply of a member that names holder, and changes nothing.
 func (r *Replica) RefusePrepare(holder wire.Home) *wire.PrepareReply {
-	return &wire.PrepareReply{Status: wire.StatusHeld, Holder: holder, Promised: r.header.Promised}
+	return &wire.PrepareReply{Status: wire.StatusHeld, Holder: holder, Promised: r.header.Promised, Committed: r.GetCommitted()}
 }
 
 // Prepare raises the promise, and returns what a recovery needs.
@@ -66,6 +66,10 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 	t := r.beginTransaction()
 	if reply.Status == wire.StatusOK {
 		reply.Status = r.checkAccept(request, batches)
+	}
+	if reply.Status == wire.StatusPreempted && request.Fallback != nil && valid {
+		last := batches[len(batches)-1]
+		reply.IsReplaced = history.HasOtherBallot(r.store, r.allocation, &r.header.State, last.Version, last.Ballot)
 	}
 	if reply.Status == wire.StatusBehind {
 		reply.NeedsMember = slices.ContainsFunc(batches, func(batch *history.SealedBatch) bool { return r.isForbidden(request, batch) })

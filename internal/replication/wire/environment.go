@@ -33,6 +33,17 @@ func (e *Environment) GetGroupLoad(group *cluster.Group) overload.Report {
 	return e.Load.GetRankedReport(nodes[:], cluster.MemberCount/2, e.Clock.GetElapsed())
 }
 
+// RecordGroupLoad takes code as the report of each member of the group, for a process that writes through a home.
+func (e *Environment) RecordGroupLoad(id cluster.GroupID, code overload.Code) {
+	group, now := e.Directory.GetGroup(id), e.Clock.GetElapsed()
+	if e.Load == nil || group == nil || (code == 0 && !e.Load.HasLoad(now)) {
+		return
+	}
+	for _, member := range group.Members {
+		e.Load.GetPeer(member.Node).RecordReport(code, now)
+	}
+}
+
 // NewPacer returns one for this process's calls to a group.
 func (e *Environment) NewPacer(id cluster.GroupID) *overload.Pacer {
 	return overload.NewPacer(overload.PacerConfig{

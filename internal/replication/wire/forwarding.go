@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/overload"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -64,6 +65,7 @@ type WriteRequest struct {
 	Timeout            time.Duration
 	Displaced          Home
 	FailsWithoutQuorum bool
+	YieldsIfBusy       bool
 }
 
 // GetKind implements Request.
@@ -82,6 +84,9 @@ func (m *WriteRequest) Code(c *codec.Codec) {
 	m.Operation.Code(c)
 	codec.LimitedSlice(c, &m.Payloads, uint64(len(m.Operation.Changes)), codeBytes)
 	codec.Uint(c, &m.ConfirmedEpoch)
+	if c.HasVersion(5) {
+		c.Bool(&m.YieldsIfBusy)
+	}
 }
 
 // WriteHeader decodes only the start of a WriteRequest.
@@ -169,6 +174,10 @@ type WriteReply struct {
 	KnownVersion uint64
 	// IsCongested means that the allocation's pending writes may fill the home's network link.
 	IsCongested bool
+	// IsBusy is what the members have last reported to the home, as in HomeReport.
+	IsBusy bool
+	// GroupLoad is that of the members, whose own replies an origin does not get. It is nil if the home has not asked them.
+	GroupLoad *overload.Code
 }
 
 // Code implements codec.Value.
@@ -176,6 +185,10 @@ func (r *WriteReply) Code(c *codec.Codec) {
 	r.HomeState.Code(c)
 	codec.Uint(c, &r.KnownVersion)
 	c.Bool(&r.IsCongested)
+	if c.HasVersion(5) {
+		c.Bool(&r.IsBusy)
+		codec.Optional(c, &r.GroupLoad, func(code *overload.Code, c *codec.Codec) { codec.Uint(c, code) })
+	}
 	r.Holder.Code(c)
 	c.Bool(&r.HasUnresolvedCopy)
 	code := getErrorCode(r.Err)

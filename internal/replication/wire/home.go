@@ -33,3 +33,18 @@ func (h *Home) Code(c *codec.Codec) {
 	codec.Uint(c, &h.Gateway)
 	codec.Uint(c, &h.Node)
 }
+
+// HomeReport is what a member knows of an allocation's writers.
+type HomeReport struct {
+	// IsBusy means that the writer has recently changed several times a second, so that writes should go to a home.
+	IsBusy bool
+	// Home, with IsBusy, is the one that holds the ballot, if any.
+	Home Home
+}
+
+// Code implements codec.Value.
+func (r *HomeReport) Code(c *codec.Codec) {
+	if c.Bool(&r.IsBusy); r.IsBusy {
+		r.Home.Code(c)
+	}
+}

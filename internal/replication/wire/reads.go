@@ -98,8 +98,9 @@ type ReadReply struct {
 	// Blob is that of Fragment, or the request's CachedBlob if the answer names it.
 	Blob     cluster.UniqueID
 	Fragment []byte
-	// Log is set by the member's node.
-	Log *ReplyLog
+	// Log and Writers are set by the member's node.
+	Log     *ReplyLog
+	Writers HomeReport
 }
 
 // Code implements codec.Value.
@@ -114,6 +115,9 @@ func (r *ReadReply) Code(c *codec.Codec) {
 	r.Blob.Code(c)
 	c.Bytes(&r.Fragment)
 	codec.Optional(c, &r.Log, (*ReplyLog).Code)
+	if c.HasVersion(5) {
+		r.Writers.Code(c)
+	}
 }
 
 // FetchHistory asks for the committed batches above version After.

@@ -57,6 +57,8 @@ type Prepare struct {
 	Displaced      Home
 	// LogAge is how far back PrepareReply.Log should reach.
 	LogAge time.Duration
+	// YieldsIfBusy also asks for StatusHeld while the allocation is busy: if its home is between two writes, or if Home is zero.
+	YieldsIfBusy bool
 }
 
 // GetKind implements Request.
@@ -73,6 +75,9 @@ func (m *Prepare) Code(c *codec.Codec) {
 	c.Bool(&m.YieldsToHolder)
 	m.Displaced.Code(c)
 	codec.Int(c, &m.LogAge)
+	if c.HasVersion(5) {
+		c.Bool(&m.YieldsIfBusy)
+	}
 }
 
 // PrepareReply answers Prepare. The tail has its fragments, so a recovery needs no further round.
@@ -84,8 +89,9 @@ type PrepareReply struct {
 	HasRecordSpace bool
 	// IsBacklogged means that the member takes no new fragments until a batch is committed.
 	IsBacklogged bool
-	// Holder is set with StatusHeld.
+	// Holder is set with StatusHeld, and so is Committed. It may be zero if IsBusy, which is that of HomeReport.
 	Holder Home
+	IsBusy bool
 	// Log is set by the member's node.
 	Log ReplyLog
 	// WallTime is the member's clock in Unix nanoseconds. Its node sets it, and RunID.
@@ -120,6 +126,9 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	if c.HasVersion(4) {
 		codec.Uint(c, &r.OfferedFormat)
 	}
+	if c.HasVersion(5) {
+		c.Bool(&r.IsBusy)
+	}
 }
 
 // Accept appends consecutive batches. The first one names the parent.
@@ -137,6 +146,8 @@ type Accept struct {
 	// Recovery lets a node use its reserved space, because deletes wait for the recovery.
 	Recovery bool
 	Batches  []BatchPayload
+	// Fallback is for the same allocation and epoch. A member serves it if it refuses Ballot as preempted.
+	Fallback *Prepare
 	// Rights is not encoded. The member's node sets it to the sender's.
 	Rights history.Rights
 }
@@ -157,6 +168,9 @@ func (m *Accept) Code(c *codec.Codec) {
 	codec.Uint(c, &m.FastPathLimit)
 	c.Bool(&m.Recovery)
 	codec.LimitedSlice(c, &m.Batches, maxAcceptBatches, (*BatchPayload).Code)
+	if c.HasVersion(5) {
+		codec.Optional(c, &m.Fallback, (*Prepare).Code)
+	}
 }
 
 // Certify stores a certificate for the history up to Head.
@@ -197,6 +211,11 @@ type AcceptReply struct {
 	Outcomes []history.Outcome
 	// OfferedFormat is the cluster version that the member's node has stored, or 0 if that is below 5 and the history has its format.
 	OfferedFormat history.Format
+	// IsBusy is that of HomeReport.
+	IsBusy bool
+	// Fallback answers Accept.Fallback. IsReplaced then means that the member has committed another batch in place of the last one.
+	Fallback   *PrepareReply
+	IsReplaced bool
 	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
 	NeedsMember bool
 }
@@ -218,6 +237,11 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
 	if c.HasVersion(4) {
 		codec.Uint(c, &r.OfferedFormat)
+	}
+	if c.HasVersion(5) {
+		c.Bool(&r.IsBusy)
+		codec.Optional(c, &r.Fallback, (*PrepareReply).Code)
+		c.Bool(&r.IsReplaced)
 	}
 }
 

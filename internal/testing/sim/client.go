@@ -73,6 +73,9 @@ func (c *client) startRead(query history.Query, done func(*coordinator.ReadResul
 	c.pendingCount++
 	c.routes[routeRead].expiresAt = 0
 	c.sim.logf("%s reads %q", c.name, query.Path)
+	if c.router != nil && c.home.IsZero() && !c.isReadOnly && c.sim.drawChance(c.sim.openForWritingRate) {
+		c.router.ExpectWrite(c.model.id)
+	}
 	options := coordinator.ReadOptions{Query: query, WithData: true}
 	options.WithCurrentVersion = query.Kind == history.QueryList && query.Path == prefixes[0]
 	c.coordinator.Read(options, func(result *coordinator.ReadResult, err error) {

@@ -75,6 +75,10 @@ func (p *process) witnessRequest(request wire.Request) witnessedCall {
 				witness.attempts = append(witness.attempts, a)
 			}
 		}
+	case *wire.Accept:
+		if m.Fallback != nil {
+			witness.model = p.sim.getModel(m.Allocation)
+		}
 	case *wire.WriteRequest:
 		witness.model = p.sim.getModel(m.Allocation)
 	case *wire.Read:

@@ -21,6 +21,10 @@ const (
 	markPreemption
 	markMemberRecovery
 	markBatchKept
+	markFallbackSent
+	markFallbackAdopted
+	markBatchReplaced
+	markBusyRefusal
 	markDecidedByWriteQuorum
 	markKeptChainFirst
 	markRollback
@@ -147,6 +151,10 @@ var markNames = [markCount]string{
 	markPreemption:                "Prepare preempted",
 	markMemberRecovery:            "Prepare of a member's recovery",
 	markDecidedByWriteQuorum:      "batch decided by 7 Accepts alone",
+	markFallbackSent:              "Accept with a fallback",
+	markFallbackAdopted:           "ballot prepared by a fallback alone",
+	markBatchReplaced:             "batch of an idle ballot replaced",
+	markBusyRefusal:               "Prepare refused in a busy allocation",
 	markBatchKept:                 "batch kept by a recovery",
 	markKeptChainFirst:            "long kept chain sent without a new batch",
 	markRollback:                  "rollback record decided",

@@ -43,6 +43,7 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.
 		p.ballots[m.Allocation.Serial] = m.Ballot
 		s.markIf(p.IsNode() && m.Home.IsZero(), markMemberRecovery)
 	case *wire.Accept:
+		s.markIf(m.Fallback != nil, markFallbackSent)
 		return s.getModel(m.Allocation).observeAccept(p, m)
 	case *wire.Certify:
 		return pendingVote{progress: s.getModel(m.Allocation).extendChain(m.Ballot, m.Head), certified: m.Head.Version}
@@ -73,6 +74,11 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.
 
 func (m *allocationModel) observeAccept(p *process, accept *wire.Accept) pendingVote {
 	s := m.sim
+	// The ballot of a fallback may have had no Prepare of its own.
+	if accept.Home == p.home && p.ballots[m.id.Serial].IsBelow(accept.Ballot) {
+		p.ballots[m.id.Serial] = accept.Ballot
+		s.mark(markFallbackAdopted)
+	}
 	var batch *history.SealedBatch
 	for _, payload := range accept.Batches {
 		isNew := m.parsed[&payload.Encoded[0]] == nil
@@ -146,6 +152,7 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		s.markIf(m.Status == wire.StatusNotReady && c.server.node.IsReady() &&
 			c.server.GetGroup(c.group.id).Epoch < c.sender.GetGroup(c.group.id).Epoch, markUnknownEpochRefused)
 		s.markIf(m.Status == wire.StatusJoining, markJoiningReply)
+		s.markIf(m.IsBusy, markBusyRefusal)
 		s.markIf(m.Status == wire.StatusPreempted, markPreemption)
 	case *wire.AcceptReply:
 		if m.Status == wire.StatusOK {
@@ -154,6 +161,10 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		if m.Status == wire.StatusInvalid {
 			s.failf("%s refuses a request of %s as invalid", c.server.name, c.sender.name)
 		}
+		if m.Fallback != nil {
+			s.observeReply(c, m.Fallback)
+		}
+		s.markIf(m.IsReplaced, markBatchReplaced)
 		s.markIf(m.Status == wire.StatusBehind, markMemberBehind)
 		s.markIf(m.Status == wire.StatusSuperseded, markAcceptSuperseded)
 		s.markIf(m.Status == wire.StatusNoSpace, markAcceptOnFullDisk)

@@ -38,6 +38,8 @@ type simulation struct {
 	scrubInterval time.Duration
 	// snapshotRate is the argument of drawChance for operations and queries that use snapshots.
 	snapshotRate int
+	// openForWritingRate is that for the reads of a Go client that announce a write.
+	openForWritingRate int
 
 	// groups[id-1] is group id.
 	groups []*placementGroup
@@ -67,7 +69,7 @@ type violation string
 // the first violation or panic. Unless trace is nil, it receives a line for each step, message and result.
 func Run(seed uint64, groupCount int, coverage *Coverage, trace io.Writer) error {
 	return runSimulation(seed, coverage, trace, func(s *simulation) {
-		s.isRouted, s.cacheCapacity = seed%routedSeedInterval == 0, 1
+		s.isRouted, s.cacheCapacity, s.openForWritingRate = seed%routedSeedInterval == 0, 1, 3
 		s.startCluster(groupCount)
 		if s.isRouted {
 			s.startGateways(drawElement(s, 0, 1, 2, 3, 3, 5))
