@@ -103,13 +103,12 @@ func New(config Config) *Engine {
 	e.forwarder.GatewayCaller = e.gateways
 	routerConfig := router.Config{
 		Environment: e.env, Gateways: &e.forwarder, ListGateways: control.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,
-		GatewayLoad:       e.gateways.GetLoadTracker(),
-		GetClusterVersion: func() wire.Version { return control.GetMap().ClusterVersion },
+		GatewayLoad: e.gateways.GetLoadTracker(),
 	}
 	if self := config.Credentials.Self; self.Role == security.RoleGateway {
 		routerConfig.Self.Gateway = cluster.GatewayID(self.ID)
 	}
-	e.router, e.stager.GetClusterVersion = router.New(routerConfig), routerConfig.GetClusterVersion
+	e.router, e.stager.GetClusterVersion = router.New(routerConfig), func() wire.Version { return control.GetMap().ClusterVersion }
 	e.placer = spreading.NewPlacer(spreading.Config{Environment: e.env, Stager: e.stager, Router: e.router, StartTask: e.startCleanup})
 	return e
 }

@@ -162,9 +162,9 @@ func (r *request) getSignedTime() time.Time {
 }
 
 // encodeAttempt returns engine.Caller.Attempt. For a request with mayReuseID, the members then keep the time of its signature with
-// its result. The attempts of a call keep their order, unless a gateway of an earlier release sends some of them.
+// its result. The attempts of a call keep their order.
 func (r *request) encodeAttempt() uint32 {
-	if !r.mayReuseID() || r.control.GetMap().ClusterVersion < 4 {
+	if !r.mayReuseID() {
 		return r.attempt
 	}
 	return min(r.attempt, math.MaxUint32>>signatureBits)<<signatureBits | uint32(r.getSignedTime().Unix())&signatureMask

@@ -2,21 +2,15 @@
 
 package mutants
 
-const (
-	upgradeBatchTest     = "internal/node/node.TestBatchesUpgradeOnceSevenMembersKnowTheClusterVersion"
-	abandonedUpgradeTest = "internal/node/node.TestClientOfThePreviousReleaseWritesBehindAnAbandonedUpgrade"
-)
+const upgradeBatchTest = "internal/node/node.TestBatchesUpgradeOnceSevenMembersKnowTheClusterVersion"
 
 // These violate the rules of an allocation's upgrade.
 var _ = registerMutants([]mutant{
 	{"upgrade-with-six-offers", upgradeBatchTest, []edit{
 		{"replication/coordinator/format_upgrade.go", "-cluster.WriteQuorum]", "-cluster.DataCount]"},
 	}},
-	{"upgrade-tail-sent-to-previous-release", abandonedUpgradeTest, []edit{
-		{"node/node/write.go", "FindUnreadableTail(version); isFound", "FindUnreadableTail(version); isFound && false"},
-	}},
-	{"upgrade-tail-not-recovered-for-previous-release", abandonedUpgradeTest, []edit{
-		{"node/node/write.go", "if n.repairer.HasStalledTail(request.Allocation, coordinator.MinRecoveryDelay)", "if false"},
+	{"earlier-client-is-served", "internal/node/node.TestClusterVersion5RefusesEarlierClients", []edit{
+		{"replication/wire/version.go", "version < minVersion", "version == 0"},
 	}},
 	{"answer-has-fields-of-later-release", "internal/node/node.TestAnswerToThePreviousReleaseOmitsNewFields", []edit{
 		{"node/node/dispatch.go", "request.AnswerEncoding = sender.GetWireVersion()", ""},

@@ -17,7 +17,7 @@ var _ = registerMutants([]mutant{
 		{idleBallotFile, "t.upgrade.getOfferedFormat() >= 5 && ", ""},
 	}},
 	{"fallback-without-promise", simulatorTest, []edit{
-		{"node/node/write.go", "reply.Fallback = n.handlePrepare(entry, request.Fallback, wire.MaxVersion, now)",
+		{"node/node/write.go", "reply.Fallback = n.handlePrepare(entry, request.Fallback, now)",
 			"reply.Fallback = entry.replica.RefusePrepare(wire.Home{}); reply.Fallback.Status = wire.StatusOK; reply.Fallback.RunID = n.runID"},
 	}},
 	{"replaced-copy-counts", "TestReplacedCopyDoesNotMakeAWriteStale", []edit{

@@ -24,11 +24,6 @@ const (
 // errClockUnknown has the class after which an origin of any release repeats the write at once, with the values of the reply.
 var errClockUnknown = fmt.Errorf("%w, or the write is not dated by the clock of its home", wire.ErrVersionBehind)
 
-// mayHomeTakeUndatedWrite reports whether a home may be of a release that takes the arrival of such a write for its start.
-func (r *Router) mayHomeTakeUndatedWrite() bool {
-	return r.config.GetClusterVersion != nil && r.config.GetClusterVersion() < 4
-}
-
 // localTime is one reading of both clocks of this process.
 type localTime struct {
 	elapsed         time.Duration

@@ -56,7 +56,7 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 	w.refusingHome = wire.Home{}
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
-	if request.SentBefore.ClockID == 0 && (payloadBytes > maxUndatedBytes || r.mayHomeTakeUndatedWrite()) {
+	if request.SentBefore.ClockID == 0 && payloadBytes > maxUndatedBytes {
 		// The reply to the probe stands for the refusal.
 		a.reply.Err = errClockUnknown
 		r.callHome(home, class, new(wire.Probe), &a.reply.HomeState, a.receiveReply)

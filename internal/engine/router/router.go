@@ -45,8 +45,6 @@ type Config struct {
 	GatewayLoad *overload.Tracker[cluster.GatewayID]
 	// ListGateways returns those of the cached map.
 	ListGateways func() []cluster.Gateway
-	// GetClusterVersion returns that of the cached map. nil stands for wire.MaxVersion.
-	GetClusterVersion func() wire.Version
 	// Self is the gateway or node to which others can forward writes. It is zero in a Go client.
 	Self wire.Home
 	// CoordinatorCapacity is the number of allocations above which idle coordinators are evicted.

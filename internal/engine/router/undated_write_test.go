@@ -9,22 +9,17 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-func TestOriginSendsNoUndatedWriteBeforeClusterVersion4(t *testing.T) {
-	b := newTestbed(t)
-	b.router.config.GetClusterVersion = func() wire.Version { return 3 }
-	b.gateways[0].clock = wire.ClockReading{ClockID: 7, Elapsed: time.Hour}
-	b.requireCommit()
-	require.Len(t, b.gateways[0].requests, 1)
-	require.EqualValues(t, 7, b.getRequest(0, 0).SentBefore.ClockID)
+func makeLargeWrite() Write {
+	write := makeTestWrite()
+	write.Submission.Payloads[0] = make([]byte, maxUndatedBytes+1)
+	write.Submission.Operation.Changes[0].Content.Size = maxUndatedBytes + 1
+	return write
 }
 
 func TestOriginSendsNoLargeUndatedPayload(t *testing.T) {
 	b := newTestbed(t)
 	b.gateways[0].clock = wire.ClockReading{ClockID: 7, Elapsed: time.Hour}
-	write := makeTestWrite()
-	write.Submission.Payloads[0] = make([]byte, maxUndatedBytes+1)
-	write.Submission.Operation.Changes[0].Content.Size = maxUndatedBytes + 1
-	_, err := b.commitWrite(write)
+	_, err := b.commitWrite(makeLargeWrite())
 	require.NoError(t, err)
 	require.Len(t, b.gateways[0].requests, 1)
 	require.EqualValues(t, 7, b.getRequest(0, 0).SentBefore.ClockID)
@@ -43,8 +38,8 @@ func TestLateRefusalOfAnUndatedWriteLeavesItsTime(t *testing.T) {
 // The reply to a probe has no KnownVersion.
 func TestHomeMayRefuseTheVersionAfterAProbe(t *testing.T) {
 	b := newTestbed(t)
-	b.router.config.GetClusterVersion = func() wire.Version { return 3 }
 	b.gateways[0].clock = wire.ClockReading{ClockID: 7, Elapsed: time.Hour}
-	b.requireCommit()
+	_, err := b.commitWrite(makeLargeWrite())
+	require.NoError(t, err)
 	require.True(t, b.getRequest(0, 0).MayRefuseVersion)
 }

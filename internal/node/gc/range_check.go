@@ -25,7 +25,7 @@ func (c *Collector) confirmRanges(
 			request.Ranges = append(request.Ranges, *change.Spread)
 		}
 	}
-	if len(request.Ranges) == 0 || c.catalog.GetClusterVersion() < 4 {
+	if len(request.Ranges) == 0 {
 		done(nil)
 		return
 	}

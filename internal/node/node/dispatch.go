@@ -143,7 +143,7 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 		responder.Reply(&wire.FetchTimeReply{WallTime: n.env.Clock.GetWallTime().UnixNano()})
 		return wire.StatusOK
 	case *wire.Prepare:
-		return n.servePrepare(request, sender.GetWireVersion(), responder, a)
+		return n.servePrepare(request, responder, a)
 	case *wire.Stage:
 		return n.serveStage(request, responder, a)
 	case *wire.RenewStaging:

@@ -1,8 +1,8 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +16,7 @@ import (
 func setInformedCount(c *nodetest.Cluster, count int) {
 	c.ClusterVersions = map[cluster.NodeID]wire.Version{}
 	for id := count + 1; id <= cluster.MemberCount; id++ {
-		c.ClusterVersions[cluster.NodeID(id)] = wire.MinVersion
+		c.ClusterVersions[cluster.NodeID(id)] = wire.Version(history.BaseFormat)
 	}
 }
 
@@ -63,7 +63,7 @@ func TestBatchesUpgradeOnceSevenMembersKnowTheClusterVersion(t *testing.T) {
 func TestFormatFollowsTheClusterVersion(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
 	client := c.NewClient(c.CreateAllocation())
-	for version := wire.MinVersion; version <= wire.MaxVersion; version++ {
+	for version := wire.Version(history.BaseFormat); version <= wire.MaxVersion; version++ {
 		setClusterVersion(c, version)
 		for _, content := range []string{"a", "b", "c"} {
 			client.Put("file", content)
@@ -100,38 +100,14 @@ func TestAnswerToThePreviousReleaseOmitsNewFields(t *testing.T) {
 	allocation := c.CreateAllocation()
 	current, previous := c.NewClient(allocation), c.NewClient(allocation)
 	previous.WireVersion = wire.MinVersion
-	for range 2 * history.RetainedRecords {
-		current.RequireApplied(current.MakeChange(history.Change{Kind: history.ChangePrune, Version: history.RetainedRecords}))
-	}
-	query := history.Query{Kind: history.QueryState}
-	require.Positive(t, current.Read(query).Answer.State.IdleRecordCount)
-	require.Zero(t, previous.Read(query).Answer.State.IdleRecordCount)
-}
-
-func TestClientOfThePreviousReleaseWritesBehindAnAbandonedUpgrade(t *testing.T) {
-	c := nodetest.NewCluster(t, 1)
+	current.Put("file", "content")
+	query := history.Query{Kind: history.QueryLog}
+	// Only nodes that have not yet learned of version 5 answer an earlier client.
+	setClusterVersion(c, 5)
+	current.Put("file", "wide")
+	current.Put("file", "triple")
 	setClusterVersion(c, 4)
-	allocation := c.CreateAllocation()
-	upgrader, previous := c.NewClient(allocation), c.NewClient(allocation)
-	previous.WireVersion = wire.MinVersion
-	previous.Put("file", "before")
-	require.Equal(t, history.BaseFormat, readFormat(previous))
-	c.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-		return from == upgrader.Process && request.GetKind() == wire.KindCommit
-	}
-	upgrader.Put("upgrade", "acknowledged")
-	upgrader.Kill()
-
-	var reply wire.PrepareReply
-	ballot := cluster.Ballot{Epoch: 1, Counter: wire.GetClockCounter(previous.Environment.Clock) + 1}
-	require.NoError(t, previous.CallNode(1, &wire.Prepare{Allocation: allocation, Ballot: ballot}, &reply))
-	require.Equal(t, wire.StatusNotReady, reply.Status)
-	require.Empty(t, reply.Tail)
-
-	start := c.Clock.GetElapsed()
-	previous.Put("other", "after")
-	require.Less(t, c.Clock.GetElapsed()-start, time.Second)
-	require.Equal(t, "acknowledged", previous.Get("upgrade"))
-	require.EqualValues(t, 4, readFormat(previous))
-	c.RequireConverged(time.Minute)
+	isTriple := func(entry history.LogEntry) bool { return entry.Batch.IsTriple }
+	require.True(t, slices.ContainsFunc(current.Read(query).Answer.Log, isTriple))
+	require.False(t, slices.ContainsFunc(previous.Read(query).Answer.Log, isTriple))
 }

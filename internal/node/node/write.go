@@ -65,24 +65,17 @@ func (n *Node) serveBallot(
 	return n.serveWrite(request, ballot.Epoch, responder, a, write)
 }
 
-func (n *Node) servePrepare(request *wire.Prepare, version wire.Version, responder Responder, a attempt) wire.Status {
+func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
-		return n.handlePrepare(entry, request, version, now), false
+		return n.handlePrepare(entry, request, now), false
 	})
 }
 
-func (n *Node) handlePrepare(entry *cacheEntry, request *wire.Prepare, version wire.Version, now time.Duration) *wire.PrepareReply {
+func (n *Node) handlePrepare(entry *cacheEntry, request *wire.Prepare, now time.Duration) *wire.PrepareReply {
 	if entry.holder.shouldRefuse(request, entry.hasTail(), now) {
 		reply := entry.replica.RefusePrepare(entry.holder.home)
 		reply.IsBusy = entry.holder.writers.isBusy(now)
 		return reply
-	}
-	if ballot, isFound := entry.replica.FindUnreadableTail(version); isFound {
-		// A promise would fence a coordinator that can decide the tail, for one that cannot. The sender repeats its request.
-		if n.repairer.HasStalledTail(request.Allocation, coordinator.MinRecoveryDelay) {
-			n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot, ballot)
-		}
-		return &wire.PrepareReply{Status: wire.StatusNotReady}
 	}
 	entry.holder.recordContender(request, entry.replica.GetHeader().Promised, now)
 	reply := entry.replica.Prepare(request)
@@ -112,7 +105,7 @@ func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt)
 		hadTail, knownVersion := entry.hasTail(), entry.replica.GetHead().Version
 		reply := entry.replica.Accept(request)
 		if reply.Status == wire.StatusPreempted && request.Fallback != nil {
-			reply.Fallback = n.handlePrepare(entry, request.Fallback, wire.MaxVersion, now)
+			reply.Fallback = n.handlePrepare(entry, request.Fallback, now)
 		}
 		entry.replica.VisitWriters(knownVersion, func(origin uint64) { entry.holder.writers.recordWrite(origin, now) })
 		reply.IsBusy = entry.holder.writers.isBusy(now)

@@ -9,7 +9,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
@@ -18,7 +17,6 @@ const firstCollector = 2
 
 func TestUncheckedReplicaDeletesNoSpreadContent(t *testing.T) {
 	requireSpreadContentOutlastsAbsentKey(t, func(c *nodetest.Cluster) {
-		c.ClusterVersions = map[cluster.NodeID]wire.Version{firstCollector: wire.MinVersion}
 		upgradeNodes(c, firstCollector)
 		getRepairer(c, firstCollector).StallCompletenessChecks()
 		require.True(t, c.Clock.AdvanceUntil(time.Minute, c.Nodes[firstCollector].Node.IsReady))

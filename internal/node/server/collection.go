@@ -27,7 +27,6 @@ func (s *server) makeCollectionOptions(ctx context.Context, own *wire.Environmen
 	s.router = router.New(router.Config{
 		Environment: env, Gateways: gateways, ListGateways: s.control.ListCachedGateways,
 		Self: wire.Home{Node: cluster.NodeID(s.credentials.Self.ID)}, CoordinatorCapacity: coordinatorCapacity,
-		GetClusterVersion: func() wire.Version { return s.control.GetMap().ClusterVersion },
 	})
 	return gc.Options{
 		Timeouts: s.config.Collection, ForeignEnvironment: env, CapacityBytes: s.disk.store.GetUsage().Capacity,

@@ -7,8 +7,8 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// formatUpgrade selects the format of a term's batches. Only one has format 4, so that earlier clients can parse the others.
-// Cluster version 5 refuses those clients, so each batch then has format 5.
+// formatUpgrade selects the format of a term's batches. Only one has format 4, as in release 0.2.0.
+// From cluster version 5, each has format 5.
 //
 // One offer proves that every node can apply that format. WriteQuorum offers also prove that the cluster version
 // survives a recovery of the controllers, which hears all but five nodes. The coordinator's own map proves only the former.

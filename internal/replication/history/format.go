@@ -11,7 +11,7 @@ import (
 type Format = uint64
 
 const (
-	// BaseFormat is that of an ordinary new batch below cluster version 5, which a client of every supported wire version can parse.
+	// BaseFormat is that of an ordinary new batch below cluster version 5.
 	// The rules of State.Format apply to it.
 	BaseFormat Format = 3
 	// CurrentFormat is the highest. A batch above BaseFormat upgrades its allocation, and needs the cluster version with the same number.

@@ -93,7 +93,7 @@ func (q *Query) Code(c *codec.Codec) {
 		codec.Int(c, &q.Offset)
 		codec.Int(c, &q.Length)
 	}
-	if q.AtVersion && c.HasVersion(4) {
+	if q.AtVersion {
 		c.Bool(&q.IsScanBounded)
 		c.String(&q.ScanPosition)
 	}
@@ -245,8 +245,7 @@ func (a *Answer) Code(c *codec.Codec) {
 	codec.Slice(c, &a.Locks, (*Lock).Code)
 	codec.Slice(c, &a.Snapshots, (*Snapshot).Code)
 	codec.Slice(c, &a.Locations, (*Location).Code)
-	// An answer is encoded for any version. Only a query of version 4 can get a position, so earlier clients see no further byte.
-	if c.HasVersion(4) && c.HasTrailingFields(a.ScanPosition != "") {
+	if c.HasTrailingFields(a.ScanPosition != "") {
 		c.String(&a.ScanPosition)
 	}
 }

@@ -160,7 +160,7 @@ func (f *File) appendExtent(added Extent) {
 }
 
 // WholeFilePartCount marks the Content.ETag of a ChangeWriteRanges whose MD5 is that of the resulting file. No upload has it.
-// A new field would keep clients of wire version 3 from parsing each such batch. Format 3 derives the ETag regardless.
+// Format 3 derives the ETag regardless.
 const WholeFilePartCount = MaxParts + 1
 
 // derivePiecesETag identifies the result of change without reading it. It has the "hex-1" form, because it is no MD5 of the data.

@@ -132,12 +132,10 @@ func (s *State) Code(c *codec.Codec) {
 	fields.CodeField(13, s.Usage != Usage{}, func() { s.Usage.Code(c) })
 	fields.CodeField(14, s.Spread != SpreadState{}, func() { s.Spread.Code(c) })
 	fields.CodeField(20, s.Snapshots != SnapshotState{}, func() { s.Snapshots.Code(c) })
-	if c.HasVersion(4) {
-		fields.CodeUint(21, &s.IdleRecordCount)
-		fields.CodeFlag(22, &s.IsRecounted)
-		fields.CodeUint(23, &s.ExtentListBytes)
-		fields.CodeUint(30, &s.RevokedTime)
-	}
+	fields.CodeUint(21, &s.IdleRecordCount)
+	fields.CodeFlag(22, &s.IsRecounted)
+	fields.CodeUint(23, &s.ExtentListBytes)
+	fields.CodeUint(30, &s.RevokedTime)
 	if c.HasVersion(5) {
 		fields.CodeField(90, s.Renames != RenameLogState{}, func() { s.Renames.Code(c) })
 	}

@@ -24,9 +24,7 @@ func (m *CheckPrune) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Version)
-	if c.HasVersion(4) {
-		codec.LimitedSlice(c, &m.Successors, MaxCheckedRanges, (*history.Blob).Code)
-	}
+	codec.LimitedSlice(c, &m.Successors, MaxCheckedRanges, (*history.Blob).Code)
 }
 
 // CheckPruneReply describes only durable state. It is zero for a member without a usable replica, or with another epoch.

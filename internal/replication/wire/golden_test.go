@@ -27,9 +27,6 @@ var localFields = []string{
 	"Histories[].OldestVersion", "FetchFragmentsReply.Payload", "Fragments[].Payload", "Ranges[].IsCommitted", "Batch.IsTimeVerified",
 }
 
-// firstVersions has the kinds that are newer than wire.MinVersion.
-var firstVersions = map[wire.Kind]wire.Version{wire.KindCheckRanges: 4, wire.KindFetchClientWrite: 4, wire.KindHandOverAttempts: 4}
-
 // isInVersion is false below version 5 for the reserved numbers of docs/formats.md.
 func isInVersion(number uint8, version wire.Version) bool {
 	const firstReservedNumber = 70
@@ -37,9 +34,7 @@ func isInVersion(number uint8, version wire.Version) bool {
 }
 
 func listKinds(version wire.Version) []wire.Kind {
-	return slices.DeleteFunc(wire.ListKinds(), func(kind wire.Kind) bool {
-		return firstVersions[kind] > version || !isInVersion(uint8(kind), version)
-	})
+	return slices.DeleteFunc(wire.ListKinds(), func(kind wire.Kind) bool { return !isInVersion(uint8(kind), version) })
 }
 
 // listSamples returns one for each type of request and reply, and one for the content of ReadReply.Answer.

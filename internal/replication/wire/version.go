@@ -12,7 +12,7 @@ type Version = codec.Version
 
 // MinVersion and MaxVersion are the range of versions that this build speaks.
 const (
-	MinVersion Version = 3
+	MinVersion Version = 4
 	MaxVersion Version = 5
 )
 

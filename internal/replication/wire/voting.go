@@ -111,7 +111,7 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	r.Promised.Code(c)
 	c.Bool(&r.LowSpace)
-	if r.LowSpace && c.HasVersion(4) {
+	if r.LowSpace {
 		c.Bool(&r.HasRecordSpace)
 	}
 	c.Bool(&r.IsBacklogged)
@@ -123,9 +123,7 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	r.Certificate.Code(c)
 	codec.Slice(c, &r.Tail, (*BatchPayload).Code)
 	c.Bool(&r.HasUnreadable)
-	if c.HasVersion(4) {
-		codec.Uint(c, &r.OfferedFormat)
-	}
+	codec.Uint(c, &r.OfferedFormat)
 	if c.HasVersion(5) {
 		c.Bool(&r.IsBusy)
 	}
@@ -228,16 +226,14 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 		codec.Uint(c, &r.Committed)
 	}
 	c.Bool(&r.LowSpace)
-	if r.LowSpace && c.HasVersion(4) {
+	if r.LowSpace {
 		c.Bool(&r.HasRecordSpace)
 	}
 	codec.Int(c, &r.WallTime)
 	r.RunID.Code(c)
 	codec.Int(c, &r.Elapsed)
 	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
-	if c.HasVersion(4) {
-		codec.Uint(c, &r.OfferedFormat)
-	}
+	codec.Uint(c, &r.OfferedFormat)
 	if c.HasVersion(5) {
 		c.Bool(&r.IsBusy)
 		codec.Optional(c, &r.Fallback, (*PrepareReply).Code)

@@ -144,7 +144,6 @@ func (m *allocationModel) extendChain(ballot cluster.Ballot, head history.Head) 
 func (s *simulation) observeReply(c *call, reply codec.Value) {
 	switch m := reply.(type) {
 	case *wire.PrepareReply:
-		c.checkTailFormat(m)
 		if m.Status == wire.StatusOK && c.sender.isReadOnly {
 			s.failf("%s, which has no write grant, raised the promise of %s", c.sender.name, c.server.name)
 		}

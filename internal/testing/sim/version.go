@@ -37,32 +37,20 @@ func (p *process) GetWireVersion() wire.Version {
 func (p *process) GetClusterVersion() wire.Version { return p.sim.getClusterVersion(p.machine.id) }
 
 func (s *simulation) getClusterVersion(node cluster.NodeID) wire.Version {
-	if s.clock.GetElapsed() < s.upgrade.raisedAt+time.Duration(node-1)*s.upgrade.spacing {
-		return wire.MinVersion
-	}
+	version := wire.MaxVersion
 	if s.upgrade.hasOldClients {
-		// Version 5 would refuse them.
-		return 4
+		// Version 5 would refuse them. These schedules begin with histories of format 3 instead.
+		version--
 	}
-	return wire.MaxVersion
+	if s.clock.GetElapsed() < s.upgrade.raisedAt+time.Duration(node-1)*s.upgrade.spacing {
+		version--
+	}
+	return version
 }
 
 // checkBatchFormat requires that WriteQuorum nodes have stored the cluster version that batch needs.
 func (s *simulation) checkBatchFormat(batch *history.SealedBatch) {
 	if batch.Format > history.Format(s.getClusterVersion(cluster.WriteQuorum)) {
 		s.failf("version %d has format %d before %d nodes know that cluster version", batch.Version, batch.Format, cluster.WriteQuorum)
-	}
-}
-
-// checkTailFormat requires that the recipient of reply can parse it.
-func (c *call) checkTailFormat(reply *wire.PrepareReply) {
-	s := c.sender.sim
-	if !c.sender.isOldClient {
-		return
-	}
-	for _, payload := range reply.Tail {
-		if batch, err := history.ParseBatch(payload.Encoded); err != nil || batch.Format > history.BaseFormat {
-			s.failf("%s sends %s a tail that its release cannot parse", c.server.name, c.sender.name)
-		}
 	}
 }
