@@ -6,7 +6,7 @@ Status: current
 
 Release 0.2.0 was tuned for gateways that write all the time. A mount writes every few seconds. A Go client dropped its ballot after an idle second, and forgot an allocation's home as fast.
 So nearly every save began with `Prepare`: on 600 nodes a write cost 38 requests, of which 10 were `Prepare`. In a busy allocation, that `Prepare` only led the client to the home.
-When 1,000 idle clients of one allocation saved at once, each preempted the others, and the last save took 5 s.
+When 1,000 idle clients of one allocation saved at once, each preempted the others. The last save took 5 s on a loaded machine.
 
 ## An idle ballot
 
@@ -58,6 +58,18 @@ A third round dates the first write to a home by its clock. `TestRequestsForAWri
 
 **Gateways still forward by the rendezvous order.** A gateway that coordinated each quiet allocation itself would be like the row of 10 clients: no single machine on the path, but 32 requests instead of 20, and twice the syncs.
 S3 at saturation is bound by the nodes' CPU, so I did not build it. A load balancer that hashes the bucket would make it worthwhile.
+
+## Simultaneous saves
+
+`BenchmarkSimultaneousSaves` has 1,000 clients in one process, 10 nodes and 2 gateways, on an idle machine with 32 cores. These are the times of the last save, in three alternating runs. The second column includes the other changes since the release.
+
+| Burst, after 5 idle seconds | Release 0.2.0 | Now |
+|---|---|---|
+| The first, of clients that have never written | 1,047; 899; 781 ms | 922; 849; 774 ms |
+| The second | 583; 115; 174 | 71; 76; 78 |
+| The third | 147; 132; 130 | 68; 98; 84 |
+
+So the 5 s did not reproduce on an idle machine, and the first burst has gained little. Its clients open about 6 further connections each, to 4 members and to the home, and those handshakes are my guess for its time. I have not profiled it.
 
 ## What remains
 

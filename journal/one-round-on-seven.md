@@ -41,6 +41,21 @@ One more member of slack in the bound of base versions would have fixed it, but 
 
 **The price.** A client that crashes after five writes is still rolled back while the other members run and answer. If two of those have restarted, its write is completed.
 
+## At saturation
+
+S3 on 10 nodes of one idle machine with 32 cores, in three alternating runs of 3 s each. The last two columns differ only in the width. Release 0.2.0 also lacks the other changes since.
+
+| op/s | Release 0.2.0 | Width 2 | Width 3 |
+|---|---|---|---|
+| PUT of 4 KiB | 11,300; 11,700; 13,600 | 11,900; 13,400; 12,700 | 11,600; 15,400; 15,500 |
+| PUT of 64 KiB | 4,600; 5,200; 6,000 | 5,400; 6,200; 5,800 | 4,800; 5,200; 5,200 |
+| Studio mix | 21,900; 20,900; 25,100 | | 22,400; 20,300; 19,100 |
+| PUT of 4 KiB into one bucket | 20,100; 17,300; 19,100 | | 16,900; 12,000; 13,100 |
+
+Width 3 gains up to a fifth at 4 KiB, and costs 10 to 16% at 64 KiB. The target of 1.5 times release 0.2.0 is missed. A gateway already had its ballot, so only `Certify` fell away.
+The last two rows are worse than that release, and so was their p99 in two runs: 43 and 55 ms against 14 to 18 in the studio mix, and 133 and 223 against 35 to 66 in one bucket.
+They ran right after the PUTs of 64 KiB on the same cluster. I have not separated the width's share from that of the store's and the transport's changes.
+
 ## Base versions
 
 A write conflicts with each save that was not acknowledged when it began. The bound on that has slack for one old disk, so five members must lack a batch that seven decide.
