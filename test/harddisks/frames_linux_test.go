@@ -15,9 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 	"github.com/picoleta/ostraka/internal/testing/diskcluster"
+	"github.com/picoleta/ostraka/internal/testing/traffic"
 )
 
 // coldFrames are files of one allocation that are only on the hard disks.
@@ -71,6 +73,26 @@ func (f *coldFrames) reportDiskWork(b *testing.B, frameCount int, readFrames fun
 	b.ReportMetric(work.BusyTime.Seconds()*1000/float64(frameCount), "disk-ms/frame")
 	b.ReportMetric(float64(work.ReadBytes)/1e6/float64(frameCount), "MB/frame")
 	b.ReportMetric(0, "ns/op")
+}
+
+func TestColdFrameCostsEachMemberOneSeek(t *testing.T) {
+	t.Parallel()
+	const frameCount = 8
+	frames := storeColdFrames(t, frameCount, frameSize)
+	// A metered client sends no hedge on a loaded machine.
+	connection := frames.NewClient()
+	traffic.NewMeter(connection)
+	frames.allocation = connection.Allocation("film")
+	work := frames.MeasureWork(func() {
+		var reads sync.WaitGroup
+		for index := range frameCount {
+			reads.Go(func() { frames.checkFrame(t, index) })
+		}
+		reads.Wait()
+	}).HardDisks
+	t.Logf("%+v", work)
+	require.Greater(t, work.ReadBytes, int64(frameCount*frameSize/2), "the frames were not on the hard disks")
+	require.LessOrEqual(t, work.ReadSeekCount, int64(frameCount*(cluster.DataCount+2)), "a frame may span two packs")
 }
 
 // BenchmarkColdOpens reports the disk time of one open after another. Run it with -benchtime 1x.

@@ -1,10 +1,12 @@
 package erasure
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
@@ -38,6 +40,18 @@ func TestRotationMovesEachShardAndSurvivesFourLosses(t *testing.T) {
 			require.Equal(t, expected[index], rebuilt)
 			require.NoError(t, Rebuild(id, stripe, &damaged, size))
 			require.Equal(t, expected, damaged)
+		}
+	}
+}
+
+// Release 0.2.0 takes slot 0 for the first shard, and would return another shard's bytes if it accepted the fragment.
+func TestOnlyAnUnrotatedFragmentHasTheChecksumOfItsSlot(t *testing.T) {
+	for rotation := range cluster.MemberCount {
+		id := cluster.UniqueID{Origin: 1, Sequence: 2}.WithRotation(rotation)
+		for slot, fragment := range Encode(id, 0, makeRandomData(600)) {
+			covered, stored := fragment[:len(fragment)-checksumSize], fragment[len(fragment)-checksumSize:]
+			input := append(id.AppendKey(binary.LittleEndian.AppendUint64(nil, xxh3.Hash(covered))), 0, 0, 0, 0, byte(slot))
+			require.Equal(t, rotation == 0, xxh3.Hash(input) == binary.LittleEndian.Uint64(stored), "rotation %d, slot %d", rotation, slot)
 		}
 	}
 }
