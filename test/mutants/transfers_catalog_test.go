@@ -29,6 +29,9 @@ var _ = registerMutants([]mutant{
 	{"run-is-read-for-each-request", "internal/node/node.TestRequestsOfOneRunShareOneDiskRead", []edit{
 		{"node/node/disk_runs.go", "if read.run.HasStripe(stripe) {", "if read.run.HasStripe(stripe) && read == nil {"},
 	}},
+	{"run-changes-members", "internal/engine/transfer.TestMembersChangeOnlyBetweenDiskRuns", []edit{
+		{"replication/coordinator/run_sources.go", "entry.slots = slots", "entry.slots = 0"},
+	}},
 	{"version-4-rotates", "internal/engine/transfer.TestHeadersAreOnAllMembersOnlyFromClusterVersion5", []edit{
 		{"engine/staging/upload.go", "getVersion() >= 5", "getVersion() >= 4"},
 	}},

@@ -199,3 +199,19 @@ func TestFirstRangeOfADistantClientIsNotHedged(t *testing.T) {
 		require.Equal(t, 1, totalCount)
 	})
 }
+
+func TestMembersChangeOnlyBetweenDiskRuns(t *testing.T) {
+	runWithFile(t, 2*wire.MaxDiskRunStripes, func(t *testing.T, f *storedFile) {
+		f.modifyNodes(1, func(n *fakeNode) { n.serviceTime = 8 * serviceTime })
+		options := DownloadOptions{Latencies: &f.latencies, Sequence: history.Extent{Blob: f.blob, Length: f.blob.Size}}
+		for offset := int64(0); offset < f.blob.Size; offset += erasure.StripeSize {
+			extents := []history.Extent{{Blob: f.blob, Offset: offset, Length: erasure.StripeSize}}
+			download := NewDownload(t.Context(), f.env, cluster.AllocationID{}, extents, options)
+			_, err := download.ReadSegment()
+			require.NoError(t, err)
+			download.Close()
+		}
+		counts, _ := f.takeFetchCounts()
+		require.Equal(t, []int{wire.MaxDiskRunStripes, wire.MaxDiskRunStripes}, []int{counts[0], counts[cluster.DataCount]})
+	})
+}

@@ -29,6 +29,7 @@ const (
 type MemberLatencies struct {
 	mutex   sync.Mutex
 	members map[cluster.NodeID]memberLatency
+	runs    []runSources
 	// typicalLatency is the moving average of the stripes' medians, or 0 before the first.
 	typicalLatency time.Duration
 	readLatency    atomic.Int64

@@ -190,9 +190,14 @@ func (f *stripeFetch) askSources(now time.Duration) {
 		lag    float64
 	}
 	candidates := make([]candidate, 0, cluster.MemberCount)
+	inRun := f.request.Latencies.swapRunSources(&f.request, 0, now)
 	for _, source := range f.sources {
 		if !source.isAsked && (allowed &^ f.present).Has(source.Slot) {
-			candidates = append(candidates, candidate{source, f.getHealth(source), f.request.Latencies.getLag(source.Node, now)})
+			lag := -1.0
+			if !inRun.Has(source.Slot) {
+				lag = f.request.Latencies.getLag(source.Node, now)
+			}
+			candidates = append(candidates, candidate{source, f.getHealth(source), lag})
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.health, b.health), cmp.Compare(a.lag, b.lag)) })

@@ -149,6 +149,7 @@ func (f *stripeFetch) recordLatencies(now time.Duration) {
 		return
 	}
 	f.median, f.hasMedian = median, true
+	latencies.swapRunSources(&f.request, f.present, now)
 	for _, source := range f.sources {
 		if source.hasDelivered {
 			f.addSample(source, median, now)
