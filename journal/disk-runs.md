@@ -32,7 +32,24 @@ Both columns have the store that keeps a blob's fragments together and turns off
 | 8 frames at once, which are neighbors on the disks (`TestColdFrameCostsEachMemberOneSeek`) | 14; 195 | 1.5; 56 |
 | 48 MiB, one open after another | | 7; 311 |
 
+## Beyond the disks' limit
+
+`BenchmarkColdPlayback` opens frames of 8 MiB in an open loop, on 10 disks. One run of each on a busy machine; the cells are frames/s, MB read for each frame, and the p99 in ms.
+
+| Streams at 24 frames/s | Each stripe chooses its members | A run keeps its members |
+|---|---|---|
+| 4 | 90; 9.6; 240 | 93; 8.5; 125 |
+| 5 | 80; 11.6; 1,538 | 113; 8.5; 371 |
+| 8 | 71; 13.1; 4,826 | 112; 8.6; 2,001 |
+
+**Wrong guess: the choice of members is stable by itself.** Busy disks have uneven queues, so the lags changed between the stripes of one frame, and each newly chosen member read the whole run.
+A process now prefers the members that delivered the run's last stripe. Hedges were the first suspect, but they are unchanged, and cost the remaining 2%.
+
+## Cached files
+
 Cached downloads of 64 MiB through S3 did not change with this entry and [the next](fragment-hedges.md): 3,136, 5,589 and 5,632 MiB/s before, and 5,163, 5,227 and 5,824 after.
 With three members down they rose from 4,181-4,629 to 4,779-5,141. A degraded stripe now decodes only its missing shards, and [rotation](rotation.md) needs fewer.
 
-One seek and the transfer would take 50 and 260 ms. The remaining five seeks are those of the other five members, which only a code across files could remove.
+## What remains
+
+One seek and the transfer would take 50 ms for 8 MiB, and 260 for 48. The remaining five seeks are those of the other five members, which only a code across files could remove.
