@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -136,10 +137,12 @@ func TestSaveOnSixMembersConflictsWithAnOverlappingOne(t *testing.T) {
 
 func TestOldDiskAmongSevenHoldersCausesNoConflict(t *testing.T) {
 	s := newScenarioOfVersion5(t)
+	other := s.newClient()
+	s.startLogClock(other)
 	_, first := s.startWrite(firstSeven, "x", "first")
 	first.requireApplied()
 	s.revertFirstMember()
-	other := s.newClient()
+	other.advanceClock(time.Millisecond)
 	write := other.put("x", "second")
 	other.run(allMembers)
 	write.requireApplied()
