@@ -23,3 +23,5 @@ Readers' recoveries are rare here, so this may not be the whole cause at full si
 | Both (`readers.patch`) | No `Prepare` from readers, and it still collapses | 3.0 to 3.1 s |
 
 None was merged. With stable homes and a batch that the pause leaves undecided, the scenario collapses too, from its first second. Without the pause it is healthy.
+
+Parking for 2 s once 64 reads wait was then tried with stable homes and `readers.patch`, and did not end it either. The two gateways sent up to 2,400 displacing `Prepare` a second, and the repeated reads stayed at about 20,000.
