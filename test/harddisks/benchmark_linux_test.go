@@ -22,12 +22,15 @@ var (
 	serverBinary = flag.String("binary", "", "path of another build for the cluster")
 	fileCount    = flag.Int("files", 1600, "number of stored files, whose mean size is 1 MB")
 	nodeRate     = flag.Float64("rate", 42, "operations each second for each node, or 0 to omit the phases under load")
-	loadDuration = flag.Duration("duration", 15*time.Second, "length of a phase under load")
+	loadDuration = flag.Duration("duration", 30*time.Second, "length of a phase under load; below 20 s it has no migration")
+	lostCount    = flag.Int("lost", 1, "number of nodes that are rebuilt under load, at most 3")
+	throttle     = flag.String("throttle", "adaptive", "the nodes' --repair-throttle; a fixed share stands in for the deadline of a full disk")
 )
 
 // BenchmarkDiskTime prints what each kind of work costs ten hard disks. Run it with -benchtime 1x. docs/disks.md has the method.
 func BenchmarkDiskTime(b *testing.B) {
-	options := clustertest.Options{Controllers: 1, Binary: *serverBinary, Environment: []string{"OSTRAKA_REPLACE_AFTER=1h"}}
+	options := clustertest.Options{Controllers: 1, Binary: *serverBinary}
+	options.Environment = []string{"OSTRAKA_REPLACE_AFTER=1h", "OSTRAKA_REPAIR_THROTTLE=" + *throttle}
 	c := diskcluster.Start(b, diskcluster.Options{Options: options})
 	files := newFileSet(b, c)
 	work := c.MeasureWork(func() {
@@ -65,12 +68,14 @@ func BenchmarkDiskTime(b *testing.B) {
 	measureLoad(c, files, "healthy", func() { time.Sleep(*loadDuration) })
 	c.WaitForMigration()
 	storedBytes = int64(readMetric(c, target, "node_used_bytes"))
-	replaceDisks(b, c, target)
+	for _, node := range c.Nodes[:*lostCount] {
+		replaceDisks(b, c, node)
+	}
 	measureLoad(c, files, "rebuild", func() {
 		time.Sleep(*loadDuration)
 		// The target also stores new files, as its peers do.
-		restoredBytes := readMetric(c, target, "node_used_bytes") - (readMetric(c, c.Nodes[1], "node_used_bytes") - float64(storedBytes))
-		fmt.Printf("loaded rebuild: about %.0f MB/s at the target; %.0f fragments remain\n",
+		restoredBytes := readMetric(c, target, "node_used_bytes") - (readMetric(c, c.Nodes[*lostCount], "node_used_bytes") - float64(storedBytes))
+		fmt.Printf("loaded rebuild: about %.0f MB/s at each target; %.0f fragments remain\n",
 			restoredBytes/1e6/loadDuration.Seconds(), readMetric(c, target, "node_missing_fragments"))
 	})
 }
@@ -105,7 +110,7 @@ func readMetric(c *diskcluster.Cluster, node, series string) float64 {
 
 // measureLoad prints the latencies of the mix during phase, and the use of the disks that the nodes report.
 func measureLoad(c *diskcluster.Cluster, files *fileSet, name string, phase func()) {
-	priorities, peers := []string{"foreground", "repair", "compaction", "scrub"}, c.Nodes[1:]
+	priorities, peers := []string{"foreground", "repair", "compaction", "scrub"}, c.Nodes[*lostCount:]
 	readDiskTimes := func() (seconds [4]float64) {
 		for index, priority := range priorities {
 			for _, node := range peers {
