@@ -157,6 +157,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 
 | Entry | Decision | Status |
 |---|---|---|
+| [disk-time](disk-time.md) | Where the time of hard disks goes | Record |
 | [bench-method](bench-method.md) | How benchmarks measure and check | Current |
 | [studio-benchmark](studio-benchmark.md) | How the main job is measured from independent clients | Current |
 | [baseline](baseline.md) | The baseline for speed | Record |
