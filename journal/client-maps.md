@@ -42,6 +42,9 @@ A client now needs a request for the group of an allocation that it has just cre
 | Also cheaper linearizable reads, no poll before the first use, and idle connections closed | 25,000 in 25 s | 0, 70 ms | 9.3 ms, 16 KiB | 17.5 s (see below) | All from the caches |
 | The same, with five controllers | 30,000 in 30 s | 0, 52 ms | 10.8 ms, 18 KiB | 20.1 s | All from the caches |
 
+The later changes to the reconnect period and for [the descriptors](#more-clients-than-descriptors) have not run at full size, so the target of 5 s for the status is not shown to be met.
+By count, `TestClientsPollRarelyWhileTheControllersAreDown` holds a client below 4 attempts in an outage of 20 s, and below 13 if it was told no period.
+
 The machine's load differed between the first two rows. The idle leader uses 0.17 cores without clients, and 0.3 with a fifth of 30,000.
 `TestLoginBytesDoNotGrowWithTheCluster` holds the size of a login's maps, and `TestProcessesKeepTheirMapsAndKeysAcrossARestart` that nothing is fetched again.
 
