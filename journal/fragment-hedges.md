@@ -43,6 +43,24 @@ On an idle machine, the mount still moved 1.08 to 1.09. The likely cause was its
 
 With the slow disk, the median read of 1 MiB through a mount was 5 ms, as without it. In virtual time, at most 5 of 100 reads wait for a slow member, and four timely probes restore it.
 
+## Impaired members
+
+`BenchmarkImpairedMember`, with a round trip of 2 ms. The cells are the mean in ms of 200 opens, in three runs while the machine's load average moved between 30 and 240. So the states are only roughly comparable.
+
+| One member is | 1 MiB | 8 MiB |
+|---|---|---|
+| Healthy | 8.4, 10.2, 9.3 | 15, 20, 22 |
+| Dead | 8.2, 10.5, 9.6 | 15, 24, 22 |
+| Paused | 8.7, 9.7, 9.1 | 15, 18, 22 |
+| Stopped for 50 ms in each 60 | 10.3, 9.2, 10.2 | 25, 19, 26 |
+| Losing 5% of its packets | 9.5, 9.5, 9.7 | 19, 20, 22 |
+
+Each is within 1.3 times the dead member of its run, except for the throttled one with 8 MiB in the first run, at 1.65. With 1 MiB, the p99 beside that member is up to 2.7 times as high.
+In two earlier runs beside the previous rule, at the same time, the lossy member's opens of 1 MiB took 15 and 7 ms against 27 and 18, with a p99 of 41 and 24 against 206 and 198.
+
+Playback of 8 MiB frames through a mount, with one node dead, one paused and one rebuilding (`FAULT=three scripts/bench-mount.sh -workloads playback`): the latest frame of 73 was 206, 308 and 662 ms late in
+three runs beside other benchmarks, and 49, 61 and 79 in three later ones. The limit is 250 ms, and no run had an idle machine.
+
 ## What remains
 
 A stripe needs the slowest of its six connections. On that link the content arrived at 51 to 63 Mbit/s, against 52 to 57 before, and at 300 Mbit/s with 2 ms at 260 against 170.
@@ -52,4 +70,5 @@ A new process knows nothing, so its first stripes pay one hedge beside a slow me
 ## The status
 
 Clients report nothing: 30,000 of them would load the controllers, and a client's own bad link would accuse healthy members. Each node reports the disk time of its last 8 uncached reads instead.
-That excludes the wait in its queue, so an overload names no node. **A lossy link is still not named.**
+That excludes the wait in its queue, so an overload names no node. A disk with 300 ms for each read was named after 240 reads of files, and not yet after 60, because the reader avoids it.
+**A lossy link is still not named.**
