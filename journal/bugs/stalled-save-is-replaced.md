@@ -31,3 +31,6 @@ A conflict in place of the refusal would break the promise that a write never co
 - A member that has failed unnoticed may be the seventh holder, and no other member can tell. Only a second round shows that the writer had seven replies.
 
 **Test.** `TestStalledSaveOfAPausedWriterIsNotReplaced` has five cases, and `TestStalledSaveOfAPausedWriterConflicts` the same ones at format 4. `TestKnownBugBrieflyStalledSaveIsReplaced` has the rest.
+
+On real processes, the second save no longer succeeded in any of 16 combinations of outage and interface. It got a conflict in 3, and was refused in 13.
+`test/model/conflicts` has the rule for a stall after the write's start. The simulator runs it, but has no check that requires it.
