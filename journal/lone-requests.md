@@ -27,3 +27,5 @@ Ten nodes served 50 operations a second from 300 clients. The figures sum the no
 | Save | 96 | 113 | 24 | 15 | 5.5 |
 
 The wake-ups are gone, but this run does not show the expected halving of a read's CPU time. Its profile is flat: 35% in the handler, most of it in lookups with cold processor caches, 19% in the kernel's context switch, 15% in the runtime's monitor thread and 11% in sending the reply.
+
+With one round on 7 and idle ballots, a later run at a load average of 290 had 19 switches and 1.8 ms for a read, and 74 and 4.1 ms for a save. The targets are 1.2 and 3 ms.

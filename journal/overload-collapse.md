@@ -43,8 +43,11 @@ Single runs on a shared machine, with the cluster's cores at a higher priority.
 | 0.2.0 | 1,000 | 2,000 | 217 | 1.3 s; 7.4 s | Over 30 s | 298 |
 | Reports and pacing | 1,146 | 2,292 | 1,300 | 0.3 s; 5.0 s | 2.8 s | 63 |
 | The same | | 4,600 | 1,573 | 0.35 s; 4.2 s | 3.6 s | 54 |
+| With the changes below, one round on 7 and stable homes | 1,861 | 3,722 | 1,611 | 0.4 s; 3.4 s | 10.5 s | |
+| The same | 1,378 | 5,512 | 2,372 | 0.4 s; 5.3 s | 2.5 s | |
 
-The goodput exceeds the capacity because the ramp stops at a p99 of 1 s, and because a busy node needs fewer wake-ups for each request.
+The machine's other load changed during the last two runs, so their ratios are rough. The target of 3 s for the recovery is often missed, and the cause of the 10.5 s was not traced.
+The goodput can exceed the capacity because the ramp stops at a p99 of 1 s, and because a busy node needs fewer wake-ups for each request.
 
 ## A farm beside editors
 
