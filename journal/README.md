@@ -112,6 +112,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [client-maps](client-maps.md) | Clients subscribe to their allocations, and a starting controller replays its change log | Current |
 | [status-evidence](status-evidence.md) | The status asserts only what it has measured | Current |
 | [placement-by-bytes](placement-by-bytes.md) | Slots are placed and balanced by bytes | Current |
+| [small-slots](small-slots.md) | New blobs avoid a data group with a large slot, so all survivors share a lost rack | Current |
 
 ## Interfaces
 

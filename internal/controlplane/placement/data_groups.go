@@ -14,6 +14,11 @@ const (
 	dataGroupCount = 4
 	// maxDataWeight is small, so that a weight changes rarely. Each change is a batch of the owner.
 	maxDataWeight = 10
+	// One node rebuilds a whole slot, and needs space for it. So new blobs avoid a slot above the mean one of a full node.
+	// journal/small-slots.md has the measurements.
+	targetSlotFill = 1.0 / targetGroupCount
+	// A smaller slot is rebuilt within minutes, which is not worth further data groups.
+	minLargeSlotBytes = 32 << 30
 )
 
 // DataGroup is a group for an allocation's new blobs.
@@ -25,8 +30,8 @@ type DataGroup struct {
 	Weight uint8
 }
 
-// SelectDataGroups prefers groups without an overloaded member, then those for which isUsed is true, then those with other nodes.
-// It counts a new allocation in each selected group that is not used yet.
+// SelectDataGroups prefers groups without an overloaded member or a large slot, then those for which isUsed is true, then those with
+// other nodes. It counts a new allocation in each selected group that is not used yet.
 func (p *Planner) SelectDataGroups(primary cluster.GroupID, isUsed map[cluster.GroupID]bool) (selected []DataGroup) {
 	candidates := slices.DeleteFunc(slices.Collect(maps.Values(p.groups)), func(g *group) bool {
 		return g.id == primary || g.members.countDown() > maxDownCount
@@ -76,10 +81,20 @@ func (s *dataSelection) formBetterGroup(best *group) (members, bool) {
 
 // getCost favours a used group by a margin, so that small differences add no data allocation.
 func (s *dataSelection) getCost(g *group) float64 {
+	cost := s.getMaxExcessFill(&g.members) + g.getExcessSlotFill()
 	if s.isUsed[g.id] {
-		return s.getMaxExcessFill(&g.members) - minToleratedFill
+		return cost - minToleratedFill
 	}
-	return s.getMaxExcessFill(&g.members)
+	return cost
+}
+
+// getExcessSlotFill is positive for a large slot. It is a share of the mean member's usable bytes.
+func (g *group) getExcessSlotFill() float64 {
+	var meanBytes float64
+	for _, member := range g.members {
+		meanBytes += float64(member.usableBytes) / cluster.MemberCount
+	}
+	return max(float64(g.byteCount)-max(targetSlotFill*meanBytes, minLargeSlotBytes), 0) / meanBytes
 }
 
 func (s *dataSelection) getMaxExcessFill(m *members) float64 {
