@@ -41,6 +41,8 @@ func (f *linkedFile) getTransferTime(size int64) time.Duration {
 }
 
 func (f *linkedFile) downloadExtent(extent, sequence history.Extent) ([]byte, error) {
+	// Downloads that start at one instant reach the link in the order of their offsets, and not in the scheduler's.
+	time.Sleep(time.Duration(extent.Offset / kernelReadSize))
 	f.mutex.Lock()
 	delay := max(time.Until(f.busyUntil), 0) + f.getTransferTime(extent.Length)
 	f.busyUntil, f.byteCount, f.sequences = time.Now().Add(delay), f.byteCount+extent.Length, append(f.sequences, sequence)
@@ -54,6 +56,7 @@ func (f *linkedFile) readRanges(length int64, offsets ...int64) time.Duration {
 	startTime, buffer := time.Now(), make([]byte, kernelReadSize)
 	for position := int64(0); position < length; position += kernelReadSize {
 		for _, offset := range offsets {
+			synctest.Wait() // The window has then counted each download that has ended.
 			f.readAhead.RecordRead(f.version, offset+position, kernelReadSize)
 			require.NoError(f.t, f.version.ReadAt(f.t.Context(), buffer, offset+position))
 		}
