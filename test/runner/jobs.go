@@ -73,7 +73,8 @@ func runJobs(ctx context.Context, pool corePool, jobs []job, output io.Writer) e
 func (j job) run(ctx context.Context) (output []byte, err error) {
 	arguments := j.command
 	if j.coreCount == 0 {
-		arguments = append([]string{"nice", "-n", "19"}, arguments...)
+		// The first command lowers the priority of the whole session, where Linux has that setting.
+		arguments = append([]string{"sh", "-c", `{ echo 19 >/proc/self/autogroup; } 2>/dev/null; exec nice -n 19 "$@"`, "sh"}, arguments...)
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), j.environment...)

@@ -130,12 +130,12 @@ func (p planner) planPackages(hasRace bool, isSelected func(testPackage) bool) (
 	return jobs
 }
 
-// newClusterJob reserves two thirds of a core for each cluster, and a whole one with -race.
+// newClusterJob reserves half a core for each cluster, and two thirds with -race. Those are means, because most tests wait.
 func (p planner) newClusterJob(directory string, hasRace bool) job {
 	clusterCount, seconds := p.countParallelTests(), expectedSeconds[directory]
-	coreCount := (2*clusterCount + 2) / 3
+	coreCount := (clusterCount + 1) / 2
 	if hasRace {
-		coreCount, seconds = clusterCount, seconds*3/2
+		coreCount, seconds = (2*clusterCount+2)/3, seconds*3/2
 	}
 	switch {
 	case directory == faultsDirectory && hasRace:
@@ -143,7 +143,7 @@ func (p planner) newClusterJob(directory string, hasRace bool) job {
 		clusterCount, seconds = p.countInstrumentedFaultClusters(), -1
 		coreCount = clusterCount * (instrumentedFaultClusterCores + 2)
 	case directory == faultsDirectory || directory == saturationDirectory:
-		coreCount *= 2
+		coreCount = clusterCount + 2
 	}
 	j := p.newTestJob(directory, hasRace, []string{directory}, fmt.Sprint("-parallel=", clusterCount))
 	j.coreCount, j.expectedSeconds = coreCount, seconds
