@@ -5,6 +5,7 @@ package locks
 import (
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -32,17 +33,31 @@ var (
 
 // IsGuardedPath reports whether the next holder of the lock on lockedPath may depend on a change to changedPath.
 func IsGuardedPath(lockedPath, changedPath string, kind ChangeKind) bool {
-	directory, subject := path.Split(lockedPath)
+	directory, lockedName := path.Split(lockedPath)
 	name, isBelow := strings.CutPrefix(changedPath, directory)
-	if parts := lockFilePattern.FindStringSubmatch(subject); parts != nil {
-		subject = parts[1]
+	return kind == AppendChange ||
+		isBelow && slices.ContainsFunc(listSubjects(lockedName), func(subject string) bool { return isGuardedName(subject, name, kind) })
+}
+
+// listSubjects returns each name that lockedName may refer to. A database may have the name of a lock file,
+// and a leading dot may belong to the lock file or to its subject.
+func listSubjects(lockedName string) []string {
+	switch parts := lockFilePattern.FindStringSubmatch(lockedName); {
+	case parts == nil:
+		return []string{lockedName}
+	case parts[1] == "":
+		return []string{""}
+	case lockedName[0] == '.':
+		return []string{lockedName, parts[1], "." + parts[1]}
+	default:
+		return []string{lockedName, parts[1]}
 	}
+}
+
+// isGuardedName takes a name that is relative to the directory of the lock.
+func isGuardedName(subject, name string, kind ChangeKind) bool {
 	suffix, hasSubject := strings.CutPrefix(name, subject)
 	switch {
-	case kind == AppendChange:
-		return true
-	case !isBelow:
-		return false
 	case subject == "":
 		return kind == UpdateChange || journalPattern.MatchString(name)
 	case strings.Contains(name, "/"):
