@@ -164,7 +164,7 @@ func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait
 		}
 		// As in Linux, flock converts a lock by releasing it first, so two readers that both ask to write do not deadlock.
 		if in.Lk.Typ == syscall.F_UNLCK || (!isByteRange && f.swapFlockType(in) != in.Lk.Typ) {
-			if err := f.releaseLocks(ctx, n, requested, isOwned); err != nil || in.Lk.Typ == syscall.F_UNLCK {
+			if err := f.releaseLocks(ctx, n, requested, 0, isOwned); err != nil || in.Lk.Typ == syscall.F_UNLCK {
 				return err
 			}
 		}
@@ -197,7 +197,7 @@ func (f *fileSystem) acquireRange(ctx context.Context, n *node, in *fuse.LkIn, m
 	requested := convertLockRange(&in.Lk)
 	// The request may turn an exclusive range into a shared one.
 	if l.IsHeld() && !requested.IsExclusive {
-		if err := f.saveLockedFiles(ctx, n, l, func(*node) {}); err != nil {
+		if err := f.saveLockedFiles(ctx, n, l, false, func(*node) {}); err != nil {
 			return err
 		}
 	}
@@ -235,7 +235,10 @@ func (f *fileSystem) swapFlockType(in *fuse.LkIn) (previous uint32) {
 
 // releaseLocks removes released from each selected lock on the file of n, after the saves of its holder.
 // If ctx ends first, it continues, because nothing else would release the lock of a killed process.
-func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history.LockRange, isSelected func(*locks.Lock) bool) error {
+// closerID is the thread whose close ends the locks, or 0.
+func (f *fileSystem) releaseLocks(
+	ctx context.Context, n *node, released history.LockRange, closerID uint32, isSelected func(*locks.Lock) bool,
+) error {
 	var releases []*locks.Release
 	f.runLocked(func() {
 		releases = n.volume.locks.BeginReleases(func(l *locks.Lock) bool {
@@ -246,11 +249,12 @@ func (f *fileSystem) releaseLocks(ctx context.Context, n *node, released history
 	if len(releases) == 0 {
 		return nil
 	}
+	isExiting := procfs.IsExiting(closerID)
 	return runInBackground(ctx, func() (err error) {
 		for _, release := range releases {
 			l := release.Lock
 			if release.WaitForTurn(); l.IsHeld() {
-				saveErr := f.saveLockedFiles(f.lifetime, n, l, func(unsaved *node) { f.fenceEdit(unsaved, l) })
+				saveErr := f.saveLockedFiles(f.lifetime, n, l, isExiting, func(unsaved *node) { f.fenceEdit(unsaved, l) })
 				err = cmp.Or(err, l.ReleaseRange(f.lifetime, released.First, released.Last), saveErr)
 			}
 			f.runLocked(release.EndRelease)
@@ -272,14 +276,16 @@ func (n *node) findEarlierConflict(l *locks.Lock) error {
 
 // saveLockedFiles precedes the end or the downgrade of l, whose next holder must see what this one has written.
 // It saves the other files first, because a journal must not be older than its database. It calls onFailure for each failed save.
-func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *locks.Lock, onFailure func(*node)) error {
+// With isExiting, l guards files of any name: the exit publishes them anyway, but may close the lock's descriptor first.
+func (f *fileSystem) saveLockedFiles(ctx context.Context, n *node, l *locks.Lock, isExiting bool, onFailure func(*node)) error {
 	f.collectGuardedMappings(n, l)
 	err := f.waitForLateSavesOfLock(ctx, n, l)
 	var others, locked []*node
 	f.runLocked(func() {
 		for _, h := range f.fileHandles {
 			e := h.node.edit
-			if e != nil && e.fence.IsBegunUnder(l) && h.node.isGuardedBy(l) && !h.node.IsUnlinked && !slices.Contains(others, h.node) {
+			isGuarded := e != nil && e.fence.IsBegunUnder(l) && (isExiting || h.node.isGuardedBy(l))
+			if isGuarded && !h.node.IsUnlinked && !slices.Contains(others, h.node) {
 				others = append(others, h.node)
 			}
 		}

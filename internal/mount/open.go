@@ -291,7 +291,7 @@ func (f *fileSystem) releaseHandle(id uint64) {
 	h := f.getHandle(id)
 	n := f.getHandleNode(h)
 	defer f.runLocked(func() { delete(n.volume.lateSaves, h) })
-	if err := f.releaseLocks(f.lifetime, n, wholeFile, func(l *locks.Lock) bool { return l.Handle == h }); err != nil {
+	if err := f.releaseLocks(f.lifetime, n, wholeFile, 0, func(l *locks.Lock) bool { return l.Handle == h }); err != nil {
 		f.config.Logger.Warn("release of a lock failed", "path", f.describeNode(n), "error", err)
 	}
 	var isAbandoned bool

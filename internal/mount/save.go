@@ -29,7 +29,7 @@ func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.S
 			f.shareSave(ctx, h)
 		}
 		isOwned := func(l *locks.Lock) bool { return l.Key.IsByteRange && l.Key.Owner == in.LockOwner }
-		return cmp.Or(saveErr, f.releaseLocks(ctx, f.getHandleNode(h), wholeFile, isOwned))
+		return cmp.Or(saveErr, f.releaseLocks(ctx, f.getHandleNode(h), wholeFile, in.Pid, isOwned))
 	})
 }
 

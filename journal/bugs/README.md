@@ -176,6 +176,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The next holder of a lock read a refused save](mount-lock-waiter-reads-refused-save.md)
 - [An unlock did not save the mapping of another file](mount-unlock-skips-other-mapping.md)
 - [An unlock published an unrelated, incomplete file](mount-unlock-publishes-unrelated-file.md)
+- [An exit released its lock before it saved a file](mount-exit-unlocks-before-saving.md)
 - [The threads of one process confused its bases](mount-threads-confuse-bases.md)
 - [A copy ended at the size of a refused overwrite](mount-copy-ends-at-size-of-branch.md)
 - [A directory's time missed other machines' files above 500 names, and under a lock](mount-large-directory-time.md)

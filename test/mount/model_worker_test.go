@@ -146,6 +146,8 @@ func (w *workerFile) runCall(call *workerCall) (reply workerReply, err error) {
 	case "store":
 		copy(w.mapping, call.Data)
 		err = cmp.Or(unix.Msync(w.mapping, unix.MS_SYNC), unix.Munmap(w.mapping))
+	case "exit":
+		os.Exit(0)
 	case "rename":
 		err = unix.Rename(call.Path, call.Target)
 	case "unlink":

@@ -26,7 +26,7 @@ func TestThreadedPrograms(t *testing.T) {
 		"ReadAfterRenameToBackup": testReadAfterRenameToBackup, "BackupOfCreatedDocument": testBackupOfCreatedDocument,
 		"ReadOfBackupGivesBase": testReadOfBackupGivesBase, "LateReadKeepsBase": testLateReadKeepsBase,
 		"OtherRemovalDuringSave": testOtherRemovalDuringSave, "SaveWithBackupAfterConflict": testSaveWithBackupAfterConflict,
-		"CopyAfterRefusedOverwrite": testCopyAfterRefusedOverwrite,
+		"CopyAfterRefusedOverwrite": testCopyAfterRefusedOverwrite, "ExitSavesBeforeUnlock": testExitSavesBeforeUnlock,
 	})
 }
 
@@ -87,6 +87,28 @@ func testUnlockSavesGuardedFiles(t *testing.T, f *fixture) {
 		require.NoError(t, lockFile(lock, unix.LOCK_UN))
 		f.RequireFile(guarded.name, []byte(guarded.expected))
 	}
+}
+
+// testExitSavesBeforeUnlock leaves all descriptors to the kernel, which closes them in ascending order.
+// A descriptor on a paused mount stops the exit between the close of the lock file and that of the counter.
+func testExitSavesBeforeUnlock(t *testing.T, f *fixture) {
+	for _, name := range []string{"app.pid", "barrier", "counter"} {
+		f.PutFile(name, []byte("0"))
+	}
+	holder, nextLock := startWorker(t, os.Getuid()), f.first.openFile("app.pid", os.O_RDWR)
+	for _, call := range []workerCall{
+		{Name: "lockFile", Path: f.first.getPath("app.pid")},
+		{Name: "open", Path: f.second.getPath("barrier"), Flags: os.O_RDWR, ThreadIndex: 1},
+		{Name: "open", Path: f.first.getPath("counter"), Flags: os.O_RDWR},
+		{Name: "write", Data: "1"},
+	} {
+		require.Zero(t, holder.sendCall(call).Errno, call.Name)
+	}
+	f.second.pauseProcess()
+	defer func() { require.NoError(t, f.second.command.Process.Signal(syscall.SIGCONT)) }()
+	require.NoError(t, holder.encoder.Encode(workerCall{Name: "exit"}))
+	waitUntil(t, func() bool { return lockRange(nextLock, unix.F_WRLCK, 0, 0) == nil })
+	f.RequireFile("counter", []byte("1"))
 }
 
 // testSharedUnlockOfViewer locks a file that another process overwrites without a lock.

@@ -31,6 +31,12 @@ func HasInterruptingSignal(threadID uint32, signals uint64) bool {
 	return false
 }
 
+// IsExiting reports whether a thread has dropped its table of descriptors, which the kernel then closes one by one.
+// It is false if the thread cannot be inspected.
+func IsExiting(threadID uint32) bool {
+	return threadID != 0 && findStatusField(readThreadStatus(threadID), "FDSize") == "0"
+}
+
 // readThreadStatus returns an empty string if the thread is not visible.
 func readThreadStatus(threadID uint32) string {
 	status, err := os.ReadFile("/proc/" + strconv.Itoa(int(threadID)) + "/status")
