@@ -138,7 +138,10 @@ func (f *fileSystem) readStatPage(ctx context.Context, directory *node, firstNam
 	names, err := f.listFiles(ctx, directory, &l, size)
 	page := &statPage{directory: directory, entries: make(map[string]*tree.Entry, len(names))}
 	for i := range names {
-		page.entries[names[i].name] = &names[i].entry
+		// The directory "a/" follows "a.b", but the file "a", which would hide it, precedes the page.
+		if names[i].name >= firstName {
+			page.entries[names[i].name] = &names[i].entry
+		}
 	}
 	return page, err
 }

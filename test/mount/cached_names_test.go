@@ -33,6 +33,7 @@ var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"LockExpiresRemovedNames": testLockExpiresRemovedNames, "OpenBesideChangeOfMode": testOpenBesideChangeOfMode,
 	"CopyAfterAppendsOfTwoMounts": testCopyAfterAppendsOfTwoMounts, "RepeatedCallReadsAgain": testRepeatedCallReadsAgain,
 	"OpenAfterScanIsCurrent": testOpenAfterScanIsCurrent, "ChangeAboveKnownDirectory": testChangeAboveKnownDirectory,
+	"ScanKeepsDirectoryHidden": testScanKeepsDirectoryHidden,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -371,6 +372,24 @@ func testOpenAfterScanIsCurrent(t *testing.T, f *fixture) {
 	f.PutFile(getName(38), []byte("locked"))
 	require.NoError(t, lockFile(lock, unix.LOCK_SH))
 	require.EqualValues(t, len("locked"), f.first.statFile(getName(38)).Size)
+}
+
+// testScanKeepsDirectoryHidden starts a page between the paths "shot" and "shot/", so it lists only the directory that the file hides.
+func testScanKeepsDirectoryHidden(t *testing.T, f *fixture) {
+	const fileCount = 20
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var names []string
+	for index := fileCount; index > 0; index-- {
+		names = append(names, fmt.Sprintf("%02d", index))
+	}
+	names = append(names, "02", "03", "shot.edl", "shot")
+	for _, name := range append([]string{"shot/frame"}, names...) {
+		f.PutFile(name, []byte("content"))
+	}
+	for _, name := range names {
+		require.EqualValues(t, unix.S_IFREG, f.first.statFile(name).Mode&unix.S_IFMT, name)
+	}
 }
 
 // testChangeAboveKnownDirectory changes directories that a deeper marker confirms without a read.
