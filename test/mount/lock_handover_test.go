@@ -143,8 +143,10 @@ func testLocksGiveCurrentSize(t *testing.T, f *fixture) {
 	const fileCount, roundCount = 8, 40
 	var writers, readers [fileCount]*os.File
 	for index := range fileCount {
-		writers[index] = f.second.openFile(fmt.Sprint(index), os.O_RDWR|os.O_CREATE|os.O_EXCL)
-		readers[index] = f.first.openFile(fmt.Sprint(index), os.O_RDWR)
+		// The names differ only in their extension, so each lock guards the other files.
+		name := fmt.Sprint("table.", index)
+		writers[index] = f.second.openFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+		readers[index] = f.first.openFile(name, os.O_RDWR)
 	}
 	var calls errgroup.Group
 	for index := range fileCount {
