@@ -52,3 +52,4 @@ Each report is by someone who did not write the code, and tried to break it on r
 | [last-recorded-check](last-recorded-check.md) | The last recorded check before release 0.2.0 |
 | [last-fixes](last-fixes.md) | An attempt to break the last fixes of handovers and pruning |
 | [one-round-saves](one-round-saves.md) | An attempt to break saves in one round, idle ballots, and the upgrade to format 5 |
+| [threaded-mounts](threaded-mounts.md) | An attempt to break the mount's threads, unlocks and path reads |
