@@ -68,7 +68,6 @@ A save that was stalled on six members therefore looked acknowledged, and an ove
 | **Five members, or four of its witnesses** | Right | Right |
 
 The coordinator knows the witnesses only of tentative batches. A stalled batch that is already committed is covered by its coordinator's report of the late decision.
-I took that for complete, but [a paused writer sends no report](bugs/stalled-save-is-replaced.md), and a member that is down may be the seventh holder. A long lack of a `Commit` now makes the base uncertain.
 A slow write now waits for the logs of all responsive members, instead of 8, because it needs all four that lacked the batch.
 
 ## Evidence

@@ -2,7 +2,7 @@
 
 Status: current
 
-Found by a model, in [an independent test](../tests/one-round-saves.md) of [one round on 7](../one-round-on-seven.md). It is a regression of format 5, which is fixed except for stalls below 500 ms.
+Found by a model, in [an independent test](../tests/one-round-saves.md) of [one round on 7](../one-round-on-seven.md). It is open, and a regression of format 5.
 
 **Symptom.** A save of 4 KiB is on six members, and its writer is paused. A second save of that path begins 1.2 s before a seventh member runs. Both succeed, and the second replaces the first.
 
@@ -19,18 +19,10 @@ At format 4, such a save has no certificate, so all these cases are conflicts. T
 **Why no test saw it.** `TestSaveOnSixMembersConflictsWithAnOverlappingOne` has ten running members and a tentative batch, and `TestDelayedSaveConflictsWithOneThatWasUndecidedAtItsStart` a running writer.
 The simulator and `test/model/conflicts` require the conflict only where the rule gives it.
 
-**Fix.** A `Commit` follows an acknowledgement within milliseconds. So if fewer than seven members report a batch for the write's start, and it had no `Commit` for 500 ms before or after then, the base version is uncertain.
-A write of the same path then fails as unavailable, and its repetition succeeds. The price is one such refusal after an acknowledged save whose writer died before its `Commit`, while fewer than seven of its holders answer.
-
-A conflict in place of the refusal would break the promise that a write never conflicts with an acknowledged one. A limit below the 250 ms after which a running writer abandons its batch would refuse ordinary overlapping saves on slow members.
-
-**Options for the shorter stalls.** None is built.
+**Options.** None is built.
 
 - A member says in its log from which version it was a witness. That would cover a committed batch, but not a member that is down or has restarted.
 - A batch names the members that were known to be down, and its fast path does not count their `Accept`s. They then count as lacking it. That covers three members that are down and a fourth that stalls.
 - A member that has failed unnoticed may be the seventh holder, and no other member can tell. Only a second round shows that the writer had seven replies.
 
-**Test.** `TestStalledSaveOfAPausedWriterIsNotReplaced` has five cases, and `TestStalledSaveOfAPausedWriterConflicts` the same ones at format 4. `TestKnownBugBrieflyStalledSaveIsReplaced` has the rest.
-
-On real processes, the second save no longer succeeded in any of 16 combinations of outage and interface. It got a conflict in 3, and was refused in 13.
-`test/model/conflicts` has the rule for a stall after the write's start. The simulator runs it, but has no check that requires it.
+**Test.** `TestKnownBugStalledSaveOfAPausedWriterIsReplaced` has five cases. `TestStalledSaveOfAPausedWriterConflicts` has the same ones at format 4.

@@ -8,9 +8,6 @@ const (
 	baseBoundFile = "replication/quorum/base.go"
 	widthFile     = "replication/coordinator/width.go"
 
-	baseStallFile  = "replication/coordinator/base_stall.go"
-	lostCommitTest = "TestAcknowledgedSaveWithoutACommitIsUncertainOnlyWithoutSevenHolders"
-
 	modelTest    = "test/model.TestCorrectVariantsHaveNoViolation"
 	oldDisksTest = "internal/testing/sim.TestTwoOldDisksRightAfterADecision"
 )
@@ -38,11 +35,6 @@ var _ = registerMutants([]mutant{
 	{"witnesses-need-slack", "TestSaveOnSixMembersConflictsWithAnOverlappingOne", witnessesNeedSlack},
 	{"witnesses-need-slack-in-model", "test/model/conflicts.TestBaseVersionIsExactOrUncertain", witnessesNeedSlack},
 	{"witnesses-need-slack-in-simulator", simulatorTest, witnessesNeedSlack},
-	{"stalled-batch-needs-no-commit", "TestStalledSaveOfAPausedWriterIsNotReplaced", []edit{
-		{baseStallFile, "if hasTripleBatches &&", "if false && hasTripleBatches &&"},
-	}},
-	{"earlier-stall-is-ignored", lostCommitTest, []edit{{baseStallFile, " || earlierVersion > confirmedVersion", ""}}},
-	{"seven-holders-need-a-commit", lostCommitTest, []edit{{baseStallFile, "versions[quorum.ToleratedCount]", "versions[quorum.Narrow]"}}},
 	{"restarted-member-lowers-the-base", "TestOldDiskAmongSevenHoldersCausesNoConflict", []edit{
 		{baseRuleFile, "known.witnesses[index].Has(report.slot, report.runID)", "true"},
 	}},

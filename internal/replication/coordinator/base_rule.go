@@ -95,7 +95,6 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 	}
 	bound := min(computeBound(reporters, &lowest), r.findWitnessedBound(startedAt, known))
 	bound = min(max(bound, decidedVersion), possibleVersion, known.lastVersion)
-	provenVersion = min(provenVersion, r.findStallLimit(startedAt, max(decidedVersion, findWriteQuorumVersion(&lowest))))
 	return Base{Version: min(bound, provenVersion), IsUncertain: provenVersion < bound, isSettled: bound <= decidedVersion}
 }
 

@@ -42,13 +42,7 @@ func overlapStalledSave(t *testing.T, clusterVersion wire.Version, test stalledS
 		s.completeWrite(reachable)
 	}
 	if test.readsBase {
-		origin.ReadWithBase(history.Query{Kind: history.QueryFile, Path: "x"}, slow.startedAt, 0, func(result *ReadResult, err error) {
-			require.NoError(t, err)
-			slow.Operation.BaseVersion, slow.Operation.IsBaseUncertain = result.Base.Version, result.Base.IsUncertain
-			slow.BaseVersionFixed = true
-		})
-		origin.run(reachable)
-		require.True(t, slow.BaseVersionFixed)
+		origin.fixBaseVersion(slow, reachable)
 	}
 	second := origin.submit(slow)
 	origin.run(reachable)
@@ -65,41 +59,10 @@ func TestStalledSaveOfAPausedWriterConflicts(t *testing.T) {
 	}
 }
 
-// The members cannot tell these cases from a save that seven had acknowledged: journal/bugs/stalled-save-is-replaced.md.
-func TestStalledSaveOfAPausedWriterIsNotReplaced(t *testing.T) {
+// See journal/bugs/stalled-save-is-replaced.md.
+func TestKnownBugStalledSaveOfAPausedWriterIsReplaced(t *testing.T) {
 	for name, test := range stalledSaveCases {
-		t.Run(name, func(t *testing.T) { overlapStalledSave(t, 5, test).requireStatus(history.StatusBaseUncertain) })
+		t.Run(name, func(t *testing.T) { overlapStalledSave(t, 5, test).requireApplied() })
 	}
-}
-
-func TestAcknowledgedSaveWithoutACommitIsUncertainOnlyWithoutSevenHolders(t *testing.T) {
-	for reachable, expected := range map[string]history.Status{firstSeven: history.StatusOK, "123456789": history.StatusBaseUncertain} {
-		s := newScenarioOfVersion5(t)
-		origin := s.newClient()
-		s.startLogClock(origin)
-		_, first := s.startWrite(firstSeven, "x", "first")
-		first.requireApplied()
-		origin.advanceClock(time.Second)
-		second := origin.put("x", "second")
-		origin.run(reachable)
-		second.requireStatus(expected)
-		repetition := origin.put("x", "second")
-		origin.run(reachable)
-		repetition.requireApplied()
-	}
-}
-
-// The first save's writer is paused, and its seventh member is down.
-func TestKnownBugBrieflyStalledSaveIsReplaced(t *testing.T) {
-	s := newScenarioOfVersion5(t)
-	origin := s.newClient()
-	s.startLogClock(origin)
-	paused, first := s.startWrite("012345", "x", "first")
-	origin.advanceClock(maxCommitDelay / 2)
-	second := origin.put("x", "second")
-	origin.run("012345678")
-	second.requireApplied()
-	paused.run("012345678")
-	first.requireApplied()
-	t.Skip("known bug: a save on six members counts as acknowledged for 500 ms, unless four witnesses that lack it answer Prepare")
+	t.Skip("known bug: a save on six members counts as acknowledged unless four witnesses of the tentative batch answer Prepare")
 }

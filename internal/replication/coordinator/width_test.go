@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -137,12 +136,10 @@ func TestSaveOnSixMembersConflictsWithAnOverlappingOne(t *testing.T) {
 
 func TestOldDiskAmongSevenHoldersCausesNoConflict(t *testing.T) {
 	s := newScenarioOfVersion5(t)
-	other := s.newClient()
-	s.startLogClock(other)
 	_, first := s.startWrite(firstSeven, "x", "first")
 	first.requireApplied()
 	s.revertFirstMember()
-	other.advanceClock(time.Millisecond)
+	other := s.newClient()
 	write := other.put("x", "second")
 	other.run(allMembers)
 	write.requireApplied()

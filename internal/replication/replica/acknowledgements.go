@@ -136,9 +136,7 @@ func (r *Replica) GetReplyLog(arrivedAt, age time.Duration) wire.ReplyLog {
 	}
 	for index := range r.tail {
 		log.Tail = append(log.Tail, r.tail[index].batch.Hash)
-		log.HasTripleBatches = log.HasTripleBatches || r.tail[index].batch.IsTriple
 	}
-	log.HasTripleBatches = log.HasTripleBatches || r.header.State.Format >= 5
 	return log
 }
 

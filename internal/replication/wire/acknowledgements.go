@@ -37,8 +37,6 @@ type ReplyLog struct {
 	// Committed and Tail are the member's present history. Every version in Entries names a batch of that history.
 	Committed uint64
 	Tail      []history.Hash
-	// HasTripleBatches means that this history has format 5, in which the Accepts of W members decide a save.
-	HasTripleBatches bool
 }
 
 // FindEntry returns the member's state at age before the arrival of the request. The log must not be empty.
@@ -66,9 +64,6 @@ func (l *ReplyLog) Code(c *codec.Codec) {
 	})
 	codec.Uint(c, &l.Committed)
 	codec.Slice(c, &l.Tail, (*history.Hash).Code)
-	if c.HasVersion(5) {
-		c.Bool(&l.HasTripleBatches)
-	}
 }
 
 // Abandonment says that no version above Version was or will be declared decided under Ballot or a lower one.

@@ -16,8 +16,8 @@ const (
 
 // variant switches one part of the rule off.
 type variant struct {
-	keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks      bool
-	omitsTripleBatches, ignoresWitnesses, trustsRestartedMembers, ignoresStalls bool
+	keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks bool
+	omitsTripleBatches, ignoresWitnesses, trustsRestartedMembers           bool
 }
 
 type batch struct {

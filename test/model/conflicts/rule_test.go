@@ -3,7 +3,6 @@ package conflicts
 import (
 	"errors"
 	"flag"
-	"math"
 	"slices"
 	"testing"
 
@@ -14,12 +13,11 @@ import (
 
 var scheduleCount = flag.Uint64("schedules", 10_000, "number of random schedules of each variant")
 
-const stepCount, maxCommitDelay = 60, 8
+const stepCount = 60
 
 var (
 	errFalseConflict  = errors.New("base version omits a batch that was acknowledged before the write began")
 	errMissedConflict = errors.New("base version includes a batch that was created after the write began")
-	errLongStall      = errors.New("base version includes a batch that stayed undecided for maxCommitDelay after the write began")
 	errStalledBatch   = errors.New("base version includes a tentative batch that four of its witnesses lacked when the write began")
 )
 
@@ -64,45 +62,7 @@ func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedV
 		}
 	}
 	bound = min(bound, possibleVersion)
-	if !c.ignoresStalls {
-		provenVersion = min(provenVersion, c.findStallLimit(startedAt, reporters, certified, accepted))
-	}
 	return min(bound, provenVersion), provenVersion < bound
-}
-
-// findStallLimit returns the highest version that W reporters held at startedAt, or that one had committed maxCommitDelay later.
-// It has no limit before that time. certified and accepted ascend.
-func (c *cluster) findStallLimit(startedAt int, reporters []int, certified, accepted []uint64) (version int) {
-	if c.getTime() <= startedAt+maxCommitDelay {
-		return math.MaxInt
-	}
-	if index := len(reporters) - writeQuorum; index >= 0 {
-		version = int(max(certified[index], accepted[index]))
-	}
-	for _, slot := range reporters {
-		entry, _ := c.members[slot].findEntry(startedAt + maxCommitDelay)
-		version = max(version, entry.committed)
-	}
-	return version
-}
-
-// isStalled reports whether version was on fewer than W members at startedAt, and still undecided maxCommitDelay later.
-func (c *cluster) isStalled(startedAt, version int) bool {
-	if c.getTime() <= startedAt+maxCommitDelay || c.decidedVersions[startedAt+maxCommitDelay] >= version {
-		return false
-	}
-	holderCount := 0
-	for slot := range c.members {
-		entry, isExact := c.members[slot].findEntry(startedAt)
-		if later, isKnown := c.members[slot].findEntry(startedAt + maxCommitDelay); !isKnown && later.committed >= version {
-			// A log that begins later does not date its first Commit.
-			return false
-		}
-		if !isExact || entry.accepted >= version {
-			holderCount++
-		}
-	}
-	return holderCount < writeQuorum
 }
 
 // countLackingWitnesses counts the reporters whose logs lack version at instant, and that have run since its creation.
@@ -128,8 +88,6 @@ func (c *cluster) checkWrite() (isCertain bool, err error) {
 		return false, errMissedConflict
 	case version > decidedVersion && c.countLackingWitnesses(startedAt, reporters, known, version).WitnessCount > memberCount-writeQuorum:
 		return false, errStalledBatch
-	case c.isStalled(startedAt, version):
-		return false, errLongStall
 	case !isUncertain && version < c.decidedVersions[startedAt]:
 		return false, errFalseConflict
 	default:
@@ -169,7 +127,6 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{ignoresHistories: true}:       errMissedConflict,
 		{trustsShortLogs: true}:        errMissedConflict,
 		{trustsOldDisks: true}:         errFalseConflict,
-		{ignoresStalls: true}:          errLongStall,
 		{omitsTripleBatches: true}:     errFalseConflict,
 		{ignoresWitnesses: true}:       errStalledBatch,
 		{trustsRestartedMembers: true}: errFalseConflict,
