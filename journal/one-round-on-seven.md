@@ -65,9 +65,10 @@ A save that was stalled on six members therefore looked acknowledged, and an ove
 |---|---|---|
 | Five members lacked it | Replaced silently | Right |
 | Four members lacked it | Right | False conflict |
-| **Five members, or four of its witnesses** | Right | Right |
+| Five members, or four of its witnesses | Replaced silently if one of the four is down or has restarted, or the batch is committed | Right |
+| **Seven members held it, or one had committed it** | Right | False conflict until a reporter has the commit |
 
-The coordinator knows the witnesses only of tentative batches. A stalled batch that is already committed is covered by its coordinator's report of the late decision.
+I first chose the witnesses, and an independent test found [its gaps](bugs/stalled-save-is-replaced.md). That rule stays for deletions, whose `Accept` carries a certificate.
 A slow write now waits for the logs of all responsive members, instead of 8, because it needs all four that lacked the batch.
 
 ## Evidence

@@ -19,7 +19,7 @@ const (
 var _ = registerMutants([]mutant{
 	// A write conflicts with each one that was not acknowledged when it arrived.
 	{"base-includes-kept-batches", simulatorTest, []edit{
-		{baseRuleFile, "reporters.Count() < cluster.DataCount", "true"},
+		{baseRuleFile, "l.reporters.Count() < cluster.DataCount", "true"},
 	}},
 	{"time-at-a-paused-home-is-omitted", "internal/engine/router.TestHomeCountsTheTimeInItsSocket", []edit{
 		{"engine/router/home_clock.go", "min(r.getElapsed(), request.SentBefore", "max(r.getElapsed(), request.SentBefore"},

@@ -39,7 +39,9 @@ var _ = registerMutants([]mutant{
 		{"replication/replica/reconciliation.go", "erasure.IsExtraSlot(address.Slot)", "erasure.IsExtraSlot(0)"},
 	}},
 	{"handover-omits-extras", simulatorTest, []edit{{installFile, "fragments[r.makeExtraAddress(blob)]", "nil"}}},
-	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{{baseBoundFile, "accepted[MaxOldDiskCount]", "accepted[1]"}}},
+	{"base-needs-all-acceptors", "TestOldDiskCausesNoConflict", []edit{
+		{baseBoundFile, "(getAccepted)[MaxOldDiskCount]", "(getAccepted)[1]"},
+	}},
 	{"fast-quorum-nine", "TestFastPathNeedsAllMembers", []edit{{quorumFile, "return cluster.MemberCount", "return 9"}}},
 	{"extra-deleted-before-commit", simulatorTest, []edit{
 		{voteFile, "return entry.effects.Outcome", "if len(r.tail) > 1 { for _, blob := range r.tail[0].batch.InlineBlobs " +

@@ -10,12 +10,17 @@ const (
 
 	modelTest    = "test/model.TestCorrectVariantsHaveNoViolation"
 	oldDisksTest = "internal/testing/sim.TestTwoOldDisksRightAfterADecision"
+
+	conflictModelTest  = "test/model/conflicts.TestBaseVersionIsExactOrUncertain"
+	certifiedOnSixTest = "TestCertifiedBatchOnSixMembersConflictsUnlessOneHasAnOldDisk"
 )
 
 var (
 	tripleOnSix        = []edit{{quorumFile, "return w.getMinFastQuorum()", "return 6"}}
 	tripleIsOverlooked = []edit{{absenceFile, "spareCount := cluster.MemberCount - width.", "spareCount := cluster.MemberCount - Double."}}
 	witnessesNeedSlack = []edit{{absenceFile, "a.WitnessCount > ToleratedCount }", "a.WitnessCount > ToleratedCount+1 }"}}
+	ambiguityIsTrusted = []edit{{baseBoundFile, "return min(supported, possible), possible", "return possible, possible"}}
+	sixHoldersSuffice  = []edit{{baseBoundFile, "[len(reports)-cluster.WriteQuorum]", "[len(reports)-cluster.DataCount]"}}
 )
 
 var _ = registerMutants([]mutant{
@@ -32,10 +37,22 @@ var _ = registerMutants([]mutant{
 	}},
 	{"triple-below-format-5", simulatorTest, []edit{{widthFile, "batch.Format >= 5 &&", ""}}},
 	{"log-omits-triple", simulatorTest, []edit{{acknowledgementsFile, "batch.IsDecidedByWriteQuorum()", "batch == nil"}}},
-	{"witnesses-need-slack", "TestSaveOnSixMembersConflictsWithAnOverlappingOne", witnessesNeedSlack},
-	{"witnesses-need-slack-in-model", "test/model/conflicts.TestBaseVersionIsExactOrUncertain", witnessesNeedSlack},
+	{"witnesses-need-slack", certifiedOnSixTest, witnessesNeedSlack},
+	{"witnesses-need-slack-in-model", conflictModelTest, witnessesNeedSlack},
 	{"witnesses-need-slack-in-simulator", simulatorTest, witnessesNeedSlack},
-	{"restarted-member-lowers-the-base", "TestOldDiskAmongSevenHoldersCausesNoConflict", []edit{
+	{"restarted-member-lowers-the-base", certifiedOnSixTest, []edit{
 		{baseRuleFile, "known.witnesses[index].Has(report.slot, report.runID)", "true"},
+	}},
+	{"ambiguous-batch-is-in-the-base", "TestStalledSaveOfAPausedWriterConflicts", ambiguityIsTrusted},
+	{"ambiguous-batch-is-in-the-base-in-model", conflictModelTest, ambiguityIsTrusted},
+	{"ambiguous-batch-is-in-the-base-in-simulator", simulatorTest, ambiguityIsTrusted},
+	{"six-holders-are-evidence", "TestStalledSaveOfAPausedWriterConflicts", sixHoldersSuffice},
+	{"holders-are-no-evidence-in-simulator", simulatorTest, []edit{{baseBoundFile, "return r.Held", "return 0"}}},
+	{"commit-is-no-evidence-in-model", conflictModelTest, []edit{{baseBoundFile, "report.Committed)", "0*report.Committed)"}}},
+	{"ambiguous-base-awaits-no-report", "TestAmbiguousBaseWaitsForTheSeventhHolder", []edit{
+		{termBaseFile, "base.IsUncertain || base.isAmbiguous ||", "base.IsUncertain ||"},
+	}},
+	{"ambiguous-base-is-read-once", "TestSaveBeforeTheCommitOfItsPredecessorSucceedsWithoutThreeMembers", []edit{
+		{"replication/coordinator/base_read.go", "|| isAmbiguous || (isDelayed", "|| (isDelayed"},
 	}},
 })

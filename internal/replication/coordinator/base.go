@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -91,8 +90,8 @@ func (t *term) resolveBase(s *Submission) bool {
 		}
 		return true
 	}
-	mayImprove := base.IsUncertain || (!base.isSettled && t.evidence.isDelayed)
-	if mayImprove && s.firstTerm > t.number && s.startedAt < t.evidence.preparedAt && s.Operation.MayConflict() {
+	mayImprove := (base.IsUncertain || (!base.isSettled && t.evidence.isDelayed)) && s.startedAt < t.evidence.preparedAt
+	if (mayImprove || base.isAmbiguous) && s.firstTerm > t.number && s.Operation.MayConflict() {
 		return false
 	}
 	s.baseTerm, s.Operation.BaseVersion, s.Operation.IsBaseUncertain = t.number, base.Version, base.IsUncertain
@@ -119,17 +118,20 @@ func (c *Coordinator) shouldAwaitReports(t *term) bool {
 	if p.reportDeadline == 0 {
 		wasSlow := p.quorumAt-p.startedAt > maxReportDelay
 		recovered := p.plan.describeHistory()
-		index := slices.IndexFunc(c.queue, func(s *Submission) bool {
+		var wait time.Duration
+		for _, s := range c.queue {
 			if s.BaseVersionFixed || !s.Operation.MayConflict() {
-				return false
+				continue
 			}
-			base := t.evidence.reports.findBase(s.startedAt, recovered)
-			return base.IsUncertain || (!base.isSettled && c.now-s.startedAt > maxReportDelay)
-		})
-		if t.evidence.isDelayed = index < 0 && wasSlow; index < 0 {
+			base, age := t.evidence.reports.findBase(s.startedAt, recovered), c.now-s.startedAt
+			if base.IsUncertain || base.isAmbiguous || (!base.isSettled && age > maxReportDelay) {
+				wait = max(wait, getReportWait(age, base.isAmbiguous))
+			}
+		}
+		if t.evidence.isDelayed = wait == 0 && wasSlow; wait == 0 {
 			return false
 		}
-		p.reportDeadline = min(c.now, p.quorumAt+briefVoteWait) + getReportWait(c.now-c.queue[index].startedAt)
+		p.reportDeadline = min(c.now, p.quorumAt+briefVoteWait) + wait
 		slots := cluster.AllSlots
 		if !wasSlow {
 			slots &^= p.getAnswered()

@@ -22,8 +22,10 @@ func (c *Coordinator) readBase(options ReadOptions, readCount int, done func(*Re
 	c.Read(options, func(result *ReadResult, err error) {
 		// A write may have been decided during a delay. Only the members that lacked it at first can show that.
 		isDelayed := readCount == 1 && c.env.Clock.GetElapsed()-*options.writeStartedAt > maxReportDelay
-		if err == nil && readCount < maxBaseReads && (result.Base.IsUncertain || (isDelayed && !result.Base.isSettled)) {
-			options.asksAllMembers = true
+		// The first read asks too few members to find W holders of a batch.
+		isAmbiguous := err == nil && result.Base.isAmbiguous && !options.isBaseAmbiguous
+		if err == nil && readCount < maxBaseReads && (result.Base.IsUncertain || isAmbiguous || (isDelayed && !result.Base.isSettled)) {
+			options.asksAllMembers, options.isBaseAmbiguous = true, options.isBaseAmbiguous || isAmbiguous
 			c.readBase(options, readCount+1, done)
 			return
 		}
@@ -42,7 +44,7 @@ func (r *quorumRead) shouldAwaitBaseReports() bool {
 	}
 	env := r.coordinator.env
 	now := env.Clock.GetElapsed()
-	r.baseDeadline = cmp.Or(r.baseDeadline, now+getReportWait(now-*r.options.writeStartedAt))
+	r.baseDeadline = cmp.Or(r.baseDeadline, now+getReportWait(now-*r.options.writeStartedAt, r.options.isBaseAmbiguous))
 	pending := cluster.AllSlots &^ (r.rule.replied | r.errors.FindFailed(nil))
 	return now < r.baseDeadline && mayGainReport(env.Transport, r.group, pending)
 }

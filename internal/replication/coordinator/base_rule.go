@@ -18,6 +18,8 @@ const (
 	maxReportDelay = 25 * time.Millisecond
 	// maxReportWait bounds the wait for those.
 	maxReportWait = 250 * time.Millisecond
+	// ambiguousReportWait is the minimum wait for the reports that an ambiguous base version needs to avoid a false conflict.
+	ambiguousReportWait = 100 * time.Millisecond
 )
 
 // baseReport is one member's log. The request arrived between the elapsed times sentAt and receivedAt.
@@ -69,45 +71,76 @@ type Base struct {
 	IsUncertain bool
 	// isSettled means that Version was decided by then, so that no further report can lower it.
 	isSettled bool
+	// isAmbiguous means that Version omits a batch of width 3 for lack of positive evidence, which a further report may give.
+	isAmbiguous bool
 }
 
 // findBase returns the base version in known of a write that began at startedAt.
 func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base {
-	var reporters cluster.SlotSet
-	var lowest [cluster.MemberCount]wire.Acknowledgements
+	// assumed also takes a log that begins after startedAt as evidence.
+	var lowest, assumed lowestReports
 	var provenVersion, possibleVersion, decidedVersion uint64
 	for _, report := range r {
 		sent, isExact := report.findEntry(startedAt)
 		// The member may have held a batch that was undone, and whose version a later write has taken.
-		heldVersion, commonVersion := max(sent.Accepted, sent.Certified, sent.Committed), known.findCommonVersion(report.log)
+		heldVersion, commonVersion := max(sent.Accepted, sent.Certified, sent.Triple, sent.Committed), known.findCommonVersion(report.log)
 		possibleVersion = max(possibleVersion, min(heldVersion, max(commonVersion, known.decidedVersion)))
+		tripleVersion := min(sent.Triple, max(commonVersion, known.decidedVersion))
+		assumed.addEvidence(report.slot, tripleVersion, sent.Committed)
 		if isExact {
 			provenVersion = max(provenVersion, min(heldVersion, commonVersion))
+			lowest.addEvidence(report.slot, tripleVersion, sent.Committed)
 		}
 		if earlier, isKnown := report.log.FindEntry(report.receivedAt - startedAt); isKnown {
 			decidedVersion = max(decidedVersion, earlier.Committed)
 		}
-		if reporters.Has(report.slot) {
-			sent.LimitVersions(lowest[report.slot].Accepted, lowest[report.slot].Certified)
-		}
-		reporters.Add(report.slot)
-		lowest[report.slot] = sent
+		lowest.addEntry(report.slot, sent)
+		assumed.addEntry(report.slot, sent)
 	}
-	bound := min(computeBound(reporters, &lowest), r.findWitnessedBound(startedAt, known))
-	bound = min(max(bound, decidedVersion), possibleVersion, known.lastVersion)
-	return Base{Version: min(bound, provenVersion), IsUncertain: provenVersion < bound, isSettled: bound <= decidedVersion}
+	supported, possible := lowest.computeBounds()
+	limit := min(max(min(possible, r.findWitnessedBound(startedAt, known)), decidedVersion), possibleVersion, known.lastVersion)
+	assumedVersion, _ := assumed.computeBounds()
+	bound := min(max(supported, assumedVersion, decidedVersion), limit)
+	provenVersion = min(provenVersion, max(supported, decidedVersion))
+	return Base{
+		Version: min(bound, provenVersion), IsUncertain: provenVersion < bound, isSettled: bound <= decidedVersion, isAmbiguous: bound < limit,
+	}
 }
 
-// computeBound returns the highest version that the replies in sent may have decided.
-func computeBound(reporters cluster.SlotSet, sent *[cluster.MemberCount]wire.Acknowledgements) uint64 {
-	if reporters.Count() < cluster.DataCount {
-		return history.NoBaseVersion
+// lowestReports has the lowest versions among each member's reports, because a delayed one dates a write too late.
+type lowestReports struct {
+	reporters, exactReporters cluster.SlotSet
+	reports                   [cluster.MemberCount]quorum.BaseReport
+}
+
+func (l *lowestReports) addEntry(slot cluster.Slot, sent wire.Acknowledgements) {
+	report := &l.reports[slot]
+	if l.reporters.Has(slot) {
+		sent.LimitToEntry(wire.Acknowledgements{Accepted: report.Accepted, Certified: report.Certified, Triple: report.Triple})
 	}
-	accepted, certified := make([]uint64, 0, cluster.MemberCount), make([]uint64, 0, cluster.MemberCount)
-	for slot := range reporters.All() {
-		accepted, certified = append(accepted, sent[slot].Accepted), append(certified, sent[slot].Certified)
+	l.reporters.Add(slot)
+	report.Accepted, report.Certified, report.Triple = sent.Accepted, sent.Certified, sent.Triple
+}
+
+func (l *lowestReports) addEvidence(slot cluster.Slot, held, committed uint64) {
+	report := &l.reports[slot]
+	if l.exactReporters.Has(slot) {
+		held, committed = min(held, report.Held), min(committed, report.Committed)
 	}
-	return quorum.FindBaseBound(accepted, certified)
+	l.exactReporters.Add(slot)
+	report.Held, report.Committed = held, committed
+}
+
+// computeBounds returns the results of quorum.FindBaseBounds, or no bound for fewer than K reporters.
+func (l *lowestReports) computeBounds() (supported, possible uint64) {
+	if l.reporters.Count() < cluster.DataCount {
+		return history.NoBaseVersion, history.NoBaseVersion
+	}
+	reports := make([]quorum.BaseReport, 0, cluster.MemberCount)
+	for slot := range l.reporters.All() {
+		reports = append(reports, l.reports[slot])
+	}
+	return quorum.FindBaseBounds(reports)
 }
 
 // findWitnessedBound returns the version below the first tentative batch that too many of its witnesses lacked at startedAt.
@@ -118,7 +151,7 @@ func (r baseReports) findWitnessedBound(startedAt time.Duration, known knownHist
 		var lacking cluster.SlotSet
 		for _, report := range r {
 			sent, _ := report.findEntry(startedAt)
-			if known.witnesses[index].Has(report.slot, report.runID) && max(sent.Accepted, sent.Certified) < version {
+			if known.witnesses[index].Has(report.slot, report.runID) && max(sent.Accepted, sent.Certified, sent.Triple) < version {
 				lacking.Add(report.slot)
 			}
 		}
@@ -130,7 +163,10 @@ func (r baseReports) findWitnessedBound(startedAt time.Duration, known knownHist
 }
 
 // getReportWait returns how long a write of age waits for further reports.
-func getReportWait(age time.Duration) time.Duration {
+func getReportWait(age time.Duration, isAmbiguous bool) time.Duration {
+	if isAmbiguous {
+		return min(max(age/2, ambiguousReportWait), maxReportWait)
+	}
 	return min(max(age/2, briefVoteWait), maxReportWait)
 }
 

@@ -41,6 +41,8 @@ type ReadOptions struct {
 	// writeStartedAt is set by ReadWithBase. asksAllMembers also waits briefly for each responsive one.
 	writeStartedAt *time.Duration
 	asksAllMembers bool
+	// isBaseAmbiguous is Base.isAmbiguous of an earlier read, and extends that wait.
+	isBaseAmbiguous bool
 }
 
 // ReadResult is a decided answer that is no older than any write acknowledged before the read began.

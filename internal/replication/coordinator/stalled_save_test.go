@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ type stalledSaveCase struct {
 }
 
 var stalledSaveCases = map[string]stalledSaveCase{
+	"all members run":           {},
 	"one member is down":        {downSlots: "9"},
 	"three members are down":    {downSlots: "789"},
 	"one member restarts":       {restartedSlots: "9"},
@@ -53,16 +55,102 @@ func overlapStalledSave(t *testing.T, clusterVersion wire.Version, test stalledS
 }
 
 func TestStalledSaveOfAPausedWriterConflicts(t *testing.T) {
-	overlapStalledSave(t, 5, stalledSaveCase{}).requireStatus(history.StatusConflict)
 	for name, test := range stalledSaveCases {
-		t.Run(name+" at version 4", func(t *testing.T) { overlapStalledSave(t, 4, test).requireStatus(history.StatusConflict) })
+		for _, version := range []wire.Version{4, 5} {
+			t.Run(fmt.Sprintf("%s at version %d", name, version), func(t *testing.T) {
+				overlapStalledSave(t, version, test).requireStatus(history.StatusConflict)
+			})
+		}
 	}
 }
 
-// See journal/bugs/stalled-save-is-replaced.md.
-func TestKnownBugStalledSaveOfAPausedWriterIsReplaced(t *testing.T) {
-	for name, test := range stalledSaveCases {
-		t.Run(name, func(t *testing.T) { overlapStalledSave(t, 5, test).requireApplied() })
+func TestBrieflyStalledSaveConflictsBesideASilentMember(t *testing.T) {
+	s := newScenarioOfVersion5(t)
+	origin := s.newClient()
+	s.startLogClock(origin)
+	paused, first := s.startWrite("012345", "x", "first")
+	origin.advanceClock(time.Millisecond)
+	second := origin.put("x", "second")
+	origin.run("012345678")
+	second.requireStatus(history.StatusConflict)
+	paused.run("012345678")
+	first.requireApplied()
+}
+
+// acknowledgeSave returns the writer of a save that firstSeven have accepted, and whose Commit is still in transit.
+func acknowledgeSave(s *scenario) *testClient {
+	writer, write := s.startWrite(firstSeven, "x", "first")
+	write.requireApplied()
+	return writer
+}
+
+func TestSaveBeforeTheCommitOfItsPredecessorSucceedsWithoutThreeMembers(t *testing.T) {
+	for _, readsBase := range []bool{false, true} {
+		s := newScenarioOfVersion5(t)
+		origin := s.newClient()
+		origin.setHealth("789", wire.HealthDown)
+		s.startLogClock(origin)
+		writer := acknowledgeSave(s)
+		second := makePut("x", "second")
+		second.InitStartTime(origin.now)
+		origin.advanceClock(time.Millisecond)
+		writer.deliver(wire.KindCommit, firstSeven)
+		if readsBase {
+			origin.fixBaseVersion(second, firstSeven)
+		}
+		write := origin.submit(second)
+		origin.run(firstSeven)
+		write.requireApplied()
 	}
-	t.Skip("known bug: a save on six members counts as acknowledged unless four witnesses of the tentative batch answer Prepare")
+}
+
+func TestAmbiguousBaseWaitsForTheSeventhHolder(t *testing.T) {
+	s := newScenarioOfVersion5(t)
+	acknowledgeSave(s)
+	origin := s.newClient()
+	origin.options.WaitForAllMembers = false
+	write := origin.put("x", "second")
+	origin.deliver(wire.KindPrepare, "123456789")
+	origin.advanceClock(ambiguousReportWait / 2)
+	require.Empty(t, origin.takeMessages(wire.KindAccept, allMembers))
+	origin.run(allMembers)
+	write.requireApplied()
+}
+
+// The reports equal those of a save that is stalled on six members.
+func TestAmbiguousBaseIsAConflictOnlyOnItsPath(t *testing.T) {
+	for path, expected := range map[string]history.Status{"x": history.StatusConflict, "y": history.StatusOK} {
+		s := newScenarioOfVersion5(t)
+		acknowledgeSave(s)
+		origin := s.newClient()
+		write := origin.put(path, "second")
+		origin.run("123456789")
+		write.requireStatus(expected)
+		repeated := origin.put(path, "repeated")
+		origin.run("123456789")
+		repeated.requireApplied()
+	}
+}
+
+func TestOneCommitRemovesTheAmbiguity(t *testing.T) {
+	s := newScenarioOfVersion5(t)
+	acknowledgeSave(s).deliver(wire.KindCommit, "6")
+	origin := s.newClient()
+	write := origin.put("x", "second")
+	origin.run("3456789")
+	write.requireApplied()
+}
+
+// The seventh holder may have accepted the batch before or after the second save began.
+func TestHolderThatRestartsDuringASaveMakesItsBaseUncertain(t *testing.T) {
+	s := newScenarioOfVersion5(t)
+	origin := s.newClient()
+	s.startLogClock(origin)
+	acknowledgeSave(s)
+	origin.advanceClock(time.Second)
+	slow := s.beginSlowPut(origin)
+	s.crashMembers("0")
+	write := origin.submit(slow)
+	origin.run(allMembers)
+	require.Equal(t, history.StatusBaseUncertain, write.result.Status)
 }

@@ -134,13 +134,32 @@ func TestSaveOnSixMembersConflictsWithAnOverlappingOne(t *testing.T) {
 	}
 }
 
-func TestOldDiskAmongSevenHoldersCausesNoConflict(t *testing.T) {
-	s := newScenarioOfVersion5(t)
-	_, first := s.startWrite(firstSeven, "x", "first")
-	first.requireApplied()
-	s.revertFirstMember()
-	other := s.newClient()
-	write := other.put("x", "second")
-	other.run(allMembers)
-	write.requireApplied()
+func TestOldDiskAmongSevenHoldersCausesNoConflictAfterACommit(t *testing.T) {
+	for committers, expected := range map[string]history.Status{"": history.StatusConflict, "6": history.StatusOK} {
+		s := newScenarioOfVersion5(t)
+		acknowledgeSave(s).deliver(wire.KindCommit, committers)
+		s.revertFirstMember()
+		other := s.newClient()
+		write := other.put("x", "second")
+		other.run(allMembers)
+		write.requireStatus(expected)
+	}
+}
+
+// A batch without inline content has its certificate in its Accept, so only its witnesses show that it waits for a quorum.
+func TestCertifiedBatchOnSixMembersConflictsUnlessOneHasAnOldDisk(t *testing.T) {
+	for holders, expected := range map[string]history.Status{"123456": history.StatusConflict, firstSeven: history.StatusOK} {
+		s := newScenarioOfVersion5(t)
+		writer := s.newClient()
+		writer.putEmpty("x")
+		writer.prepare(allMembers)
+		writer.deliver(wire.KindAccept, holders)
+		if holders == firstSeven {
+			s.revertFirstMember()
+		}
+		other := s.newClient()
+		write := other.put("x", "second")
+		other.run(allMembers)
+		write.requireStatus(expected)
+	}
 }

@@ -52,18 +52,22 @@ type unsentReply struct {
 func (r *Replica) getStoredAcknowledgements() (stored wire.Acknowledgements, isVoting bool) {
 	head, committed := r.GetHead(), r.GetCommitted().Version
 	stored = wire.Acknowledgements{Accepted: head.Version, Certified: max(r.header.Certificate.Version, committed), Committed: committed}
+	stored.Triple = committed
 	for index := range r.tail {
 		if batch := r.tail[index].batch; batch.IsDecidedByWriteQuorum() {
-			stored.Certified = max(stored.Certified, batch.Version)
+			stored.Triple = batch.Version
 		}
 	}
 	// Each Accept and Certify stores a certificate, so its ballot is the highest that the member has acknowledged.
 	if limit := &r.replies.fastPath; limit.ballot == r.header.Certificate.Ballot && limit.head == head {
 		stored.Accepted = min(head.Version, max(limit.version, committed))
 	}
+	// A batch of width 3 counts only as Triple, for which a silent member is no evidence.
+	for stored.Accepted > committed && r.tail[stored.Accepted-committed-1].batch.IsTriple {
+		stored.Accepted--
+	}
 	if abandonment := &r.replies.abandonment; abandonment.Ballot == r.header.Certificate.Ballot {
-		version := max(abandonment.Version, committed)
-		stored.LimitVersions(version, version)
+		stored.LimitVersions(max(abandonment.Version, committed))
 	}
 	return stored, !r.isJoining() && !r.header.Installing
 }
@@ -94,7 +98,7 @@ func (r *Replica) RecordReplies(getElapsed func() time.Duration) (entryCount int
 func (t *replyTracker) extendLog(now time.Duration) {
 	sent := t.stored
 	if len(t.unsent) > 0 {
-		sent.LimitVersions(t.unsent[0].previous.Accepted, t.unsent[0].previous.Certified)
+		sent.LimitToEntry(t.unsent[0].previous)
 	}
 	if t.isVoting {
 		t.sent.AddEntry(now, sent)
@@ -145,9 +149,9 @@ func (t *replyTracker) retractVersions(version uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sent.LimitVersions(version)
-	t.stored.LimitVersions(version, version)
+	t.stored.LimitVersions(version)
 	for index := range t.unsent {
-		t.unsent[index].previous.LimitVersions(version, version)
+		t.unsent[index].previous.LimitVersions(version)
 	}
 }
 

@@ -12,15 +12,22 @@ import (
 // Acknowledgements summarizes the replies to Accept and Certify that a member had sent by some instant.
 // If the member contributed to the decision of a version before then, the field of that decision's path is at least that version.
 type Acknowledgements struct {
-	// Certified also counts the batches that the Accepts of W members decide.
+	// The Accepts of all members may decide Accepted, and the certificates of W members Certified.
 	Accepted, Certified uint64
+	// Triple is the last batch that is committed, or that has width 3, so that the Accepts of W members decide it.
+	Triple uint64
 	// Committed was known to be decided.
 	Committed uint64
 }
 
-// LimitVersions lowers Accepted and Certified to at most the given versions.
-func (a *Acknowledgements) LimitVersions(accepted, certified uint64) {
-	a.Accepted, a.Certified = min(a.Accepted, accepted), min(a.Certified, certified)
+// LimitVersions lowers each version except Committed to at most version.
+func (a *Acknowledgements) LimitVersions(version uint64) {
+	a.LimitToEntry(Acknowledgements{Accepted: version, Certified: version, Triple: version})
+}
+
+// LimitToEntry lowers each version except Committed to at most that of limit.
+func (a *Acknowledgements) LimitToEntry(limit Acknowledgements) {
+	a.Accepted, a.Certified, a.Triple = min(a.Accepted, limit.Accepted), min(a.Certified, limit.Certified), min(a.Triple, limit.Triple)
 }
 
 // GetAge returns the time since startedAt, for use on the monotonic clock of another process.
@@ -61,6 +68,9 @@ func (l *ReplyLog) Code(c *codec.Codec) {
 		codec.Uint(c, &entry.Accepted)
 		codec.Uint(c, &entry.Certified)
 		codec.Uint(c, &entry.Committed)
+		if c.HasVersion(5) {
+			codec.Uint(c, &entry.Triple)
+		}
 	})
 	codec.Uint(c, &l.Committed)
 	codec.Slice(c, &l.Tail, (*history.Hash).Code)

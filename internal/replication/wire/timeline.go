@@ -74,8 +74,7 @@ func (t *Timeline) LimitVersionsBefore(version uint64, instant time.Duration) {
 
 func limitVersions(entries []TimelineEntry, version uint64) {
 	for index := range entries {
-		limit := max(version, entries[index].Committed)
-		entries[index].LimitVersions(limit, limit)
+		entries[index].LimitVersions(max(version, entries[index].Committed))
 	}
 }
 

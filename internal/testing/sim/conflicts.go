@@ -32,8 +32,8 @@ type attempt struct {
 
 // memberState is the last version that a member holds, and the last for which it holds a certificate.
 type memberState struct {
-	held, certified uint64
-	runID           cluster.RunID
+	held, certified, committed uint64
+	runID                      cluster.RunID
 }
 
 // witnessedCall is a request whose reply shows to attempts what was not acknowledged when they began.
@@ -43,6 +43,8 @@ type witnessedCall struct {
 	// model is nil unless the request carries an age. Its travel time then makes a write seem to have begun later.
 	model  *allocationModel
 	sentAt time.Duration
+	// hasLog means that the reply may have a reply log.
+	hasLog bool
 	// state is the highest that the member had between the request's arrival and its reply.
 	state memberState
 }
@@ -86,6 +88,8 @@ func (p *process) witnessRequest(request wire.Request) witnessedCall {
 			witness.model = p.sim.getModel(m.Allocation)
 		}
 	}
+	_, isForwarded := request.(*wire.WriteRequest)
+	witness.hasLog = witness.model != nil && !isForwarded
 	return witness
 }
 
@@ -120,18 +124,30 @@ func (m *allocationModel) checkBaseAge(o *operation, copied *history.Operation, 
 }
 
 func (c *call) recordMemberState() {
-	if len(c.witness.attempts) == 0 {
-		return
+	if c.witness.hasLog {
+		c.witness.state.raiseVersions(c.target.getMemberState(c.witness.model))
+		c.witness.state.runID = c.server.runID
 	}
-	header, state := c.target.disk.getHeader(c.witness.attempts[0].model), &c.witness.state
+}
+
+// getMemberState returns the present state of the machine's disk, without a run.
+func (m *machine) getMemberState(model *allocationModel) memberState {
+	header := m.disk.getHeader(model)
 	committed := header.State.Head.Version
-	state.runID = c.server.runID
-	state.held = max(state.held, committed+uint64(len(header.TailWithoutFragments)))
-	state.certified = max(state.certified, committed, header.Certificate.Version)
+	return memberState{
+		held: committed + uint64(len(header.TailWithoutFragments)), certified: max(committed, header.Certificate.Version), committed: committed,
+	}
+}
+
+func (s *memberState) raiseVersions(other memberState) {
+	s.held, s.certified, s.committed = max(s.held, other.held), max(s.certified, other.certified), max(s.committed, other.committed)
 }
 
 // recordWitness runs when the reply reaches the coordinator.
 func (c *call) recordWitness() {
+	if c.witness.hasLog {
+		c.witness.model.recordReport(c.sender, c.target, c.witness.state)
+	}
 	for _, a := range c.witness.attempts {
 		if a.witnessBallot.IsBelow(c.witness.ballot) {
 			a.witnessBallot, a.witnesses = c.witness.ballot, 0
@@ -145,18 +161,22 @@ func (c *call) recordWitness() {
 }
 
 // isProvenUnacknowledged reports whether the witnesses rule out each path of a decision of base, an ancestor of batch,
-// even if one has lost a certificate or a batch of width 3, or two another batch. A tentative batch's own witnesses have lost nothing.
-func (a *attempt) isProvenUnacknowledged(batch *history.SealedBatch, base, decidedVersion uint64) bool {
+// even if one has lost a certificate, or two a batch. A tentative batch's own witnesses have lost nothing.
+// The Accepts of width 3 count only on positive evidence in the reports to p.
+func (a *attempt) isProvenUnacknowledged(p *process, batch *history.SealedBatch, base, decidedVersion uint64) bool {
 	lackingCount, uncertifiedCount, lackingRunCount := 0, 0, 0
 	for slot := range a.witnesses.All() {
 		state := a.states[slot]
 		lackingCount += countTrue(state.held < base)
-		uncertifiedCount += countTrue(state.certified < base && (state.held < base || !a.model.hasTripleBatch))
+		uncertifiedCount += countTrue(state.certified < base)
 		lackingRunCount += countTrue(state.held < base && base > decidedVersion &&
 			a.model.findBatch(batch, base).Witnesses.Has(slot, state.runID))
 	}
 	isCertifiable := cluster.MemberCount-uncertifiedCount+1 >= cluster.WriteQuorum
-	allowsFastPath := lackingCount <= 2
+	allowsFastPath := lackingCount <= 2 && base <= a.model.lastNonTripleVersion
+	if a.model.hasTripleBatch && lackingCount <= 4 && a.model.hasReportedEvidence(p, base) {
+		allowsFastPath = true
+	}
 	hasWriteQuorum := cluster.MemberCount-lackingRunCount >= cluster.WriteQuorum
 	return a.witnesses.Count() >= cluster.DataCount && (!hasWriteQuorum || (!allowsFastPath && !isCertifiable))
 }
@@ -176,7 +196,8 @@ func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, 
 		var violations []error
 		for _, a := range p.attempts {
 			if a.operation == o {
-				violations = append(violations, a.findLostUpdate(batch, copied.BaseVersion, decided.Version))
+				violations = append(violations, a.findLostUpdate(p, batch, copied.BaseVersion, decided.Version))
+				a.recordAmbiguity(batch)
 				isMapUnchanged := a.epoch == m.group.getGroup().Epoch
 				m.sim.markIf(isMapUnchanged && copied.BaseVersion < decided.Version && batch.Ballot != a.ballot, markBaseBelowRecovery)
 			}
@@ -188,13 +209,13 @@ func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, 
 }
 
 // findLostUpdate returns the reason for which base is too high for the attempt's copy in batch, or nil.
-func (a *attempt) findLostUpdate(batch *history.SealedBatch, base, decidedVersion uint64) error {
+func (a *attempt) findLostUpdate(p *process, batch *history.SealedBatch, base, decidedVersion uint64) error {
 	// The coordinator's own ballot has created the batch at base, and had not decided it when the attempt began.
 	isOwnBatch := base > 0 && base < batch.Version && a.model.findBatch(batch, base).Ballot == a.ballot && a.ballot == batch.Ballot
 	if base >= batch.Version || (isOwnBatch && !a.hasFixedBase && base > a.knownVersion) {
 		return errors.New("which its coordinator had not decided when it arrived")
 	}
-	if a.witnessBallot == batch.Ballot && !a.hasFixedBase && a.isProvenUnacknowledged(batch, base, decidedVersion) {
+	if a.witnessBallot == batch.Ballot && !a.hasFixedBase && a.isProvenUnacknowledged(p, batch, base, decidedVersion) {
 		return errors.New("although members showed that it was not acknowledged")
 	}
 	return nil
@@ -218,9 +239,9 @@ func (m *allocationModel) checkBaseVersion(o *operation, decided *history.Operat
 // Two old disks among exactly W holders leave what a write leaves that still waits for its quorum.
 func (m *allocationModel) getRequiredBase(o *operation) uint64 {
 	if (m.group.amnesiacs & m.group.lossSlots).Count() >= 2 {
-		return min(o.declaredAtStart, o.widelyStoredAtStart)
+		return min(o.declaredAtStart-o.ambiguousCount, o.widelyStoredAtStart)
 	}
-	return o.declaredAtStart
+	return o.declaredAtStart - o.ambiguousCount
 }
 
 // checkCompletion requires that an applied completion replaces no write that followed the creation of its upload.

@@ -40,6 +40,12 @@ type allocationModel struct {
 	widelyStored uint64
 	// hasTripleBatch means that a batch of width 3 has been sent.
 	hasTripleBatch bool
+	// unambiguousVersion is the highest one that was decided without the fast path of width 3.
+	unambiguousVersion uint64
+	// lastNonTripleVersion is the highest version of a batch of width 1 or 2 that has been sent.
+	lastNonTripleVersion uint64
+	// reportedStates has the highest state of each member in a reply with a log that has reached a process.
+	reportedStates map[*process]map[*machine]memberState
 	// decidingBallot is the one under which the latest version was decided.
 	decidingBallot cluster.Ballot
 

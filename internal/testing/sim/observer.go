@@ -119,6 +119,9 @@ func (m *allocationModel) parseBatch(encoded []byte) *history.SealedBatch {
 		}
 		m.sim.checkBatchFormat(batch)
 		m.hasTripleBatch = m.hasTripleBatch || batch.IsTriple
+		if !batch.IsTriple {
+			m.lastNonTripleVersion = max(m.lastNonTripleVersion, batch.Version)
+		}
 		m.parsed[&encoded[0]], m.batches[batch.Hash] = batch, batch
 	}
 	return batch
@@ -203,6 +206,7 @@ func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 	slices.Sort(held[:])
 	slices.Sort(certified[:])
 	version := certified[cluster.MemberCount-cluster.WriteQuorum]
+	b.model.unambiguousVersion = max(b.model.unambiguousVersion, version)
 	for accepted := held[quorum.ToleratedCount]; accepted > min(version, b.model.widelyStored); accepted-- {
 		batch := b.model.batches[b.model.findAncestor(b.head, accepted).Hash]
 		fastQuorum := batch.GetWidth().GetFastQuorum()
@@ -211,6 +215,9 @@ func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 		}
 		s.markIf(accepted > version && fastQuorum == cluster.WriteQuorum, markDecidedByWriteQuorum)
 		version = max(version, accepted)
+		if fastQuorum > cluster.WriteQuorum {
+			b.model.unambiguousVersion = max(b.model.unambiguousVersion, accepted)
+		}
 		if held[quorum.ToleratedCount-1] >= accepted {
 			b.model.widelyStored = max(b.model.widelyStored, accepted)
 		}

@@ -30,6 +30,12 @@ type operation struct {
 	declaredAtStart uint64
 	// widelyStoredAtStart is allocationModel.widelyStored at startedAt.
 	widelyStoredAtStart uint64
+	// unambiguousAtStart is allocationModel.unambiguousVersion at startedAt.
+	unambiguousAtStart uint64
+	// statesAtStart is the result of captureMemberStates at startedAt.
+	statesAtStart map[*machine]memberState
+	// ambiguousCount versions up to declaredAtStart lacked positive evidence in the reports for some copy, which may conflict with them.
+	ambiguousCount uint64
 	// creation is the operation that created the upload which this one completes, or nil.
 	creation *operation
 	// unresolvedCount counts the attempts that have not been reported as certainly not applied.

@@ -20,6 +20,7 @@ func (s *simulation) drawPath() string { return paths[s.random.IntN(1+s.random.I
 // newOperation registers an operation that begins now.
 func (c *client) newOperation(changes ...history.Change) *operation {
 	o := &operation{startedAt: c.sim.eventCount, declaredAtStart: c.model.declared, widelyStoredAtStart: c.model.widelyStored}
+	o.statesAtStart, o.unambiguousAtStart = c.model.captureMemberStates(), c.model.unambiguousVersion
 	o.submission.Operation.ID = c.env.IDs.NewID()
 	for _, change := range changes {
 		o.addChange(change)

@@ -108,7 +108,8 @@ func (c *directoryChecker) checkConflict(operation *record.Operation) {
 		return
 	}
 	isConcurrent := func(write pathWrite) bool {
-		return write.operation.Invoked <= operation.Returned && getLatestEffectTime(write.operation) >= operation.Invoked
+		return write.operation.Invoked <= operation.Returned &&
+			(getLatestEffectTime(write.operation) >= operation.Invoked || c.mayBeAmbiguous(write.operation, operation))
 	}
 	// A condition replaces the check for concurrent writes, but only for its own path.
 	mayConflict := func(path int) bool {

@@ -8,6 +8,25 @@ import (
 	"github.com/picoleta/ostraka/test/faults/record"
 )
 
+// commitDelay bounds the time from an acknowledgement until the members have its Commit, unless a fault begins meanwhile.
+const commitDelay = 250 * time.Millisecond
+
+// mayBeAmbiguous reports whether the members that answer later may show neither 7 holders nor a commit of the acknowledged write.
+// That is the one false conflict which docs/guarantees.md permits. A write of any size may share the batch of a small save.
+func (c *directoryChecker) mayBeAmbiguous(acknowledged, later *record.Operation) bool {
+	if c.faults == nil {
+		return false
+	}
+	commit := interval{acknowledged.Invoked, acknowledged.Returned + int64(commitDelay)}
+	mayLackCommit := later.Invoked <= commit.end || slices.ContainsFunc(c.faults.Outages, func(outage *record.Outage) bool {
+		return commit.overlaps(interval{outage.Begun, outage.Injected})
+	})
+	nonHolders := c.faults.listImpaired(c.faults.Nodes, getCaller(acknowledged), commit, true)
+	nonReporters := c.faults.listImpaired(c.faults.Nodes, getCaller(later), interval{later.Invoked, later.Returned}, true)
+	impaired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(nonHolders, nonReporters))))
+	return mayLackCommit && len(impaired) > toleratedCount
+}
+
 // checkLongOverlap forbids an acknowledged write to replace one that began more than streamStartDelay after it (P5).
 // A multipart upload consists of several calls, and has checkMissedConflict.
 func (c *directoryChecker) checkLongOverlap(slow *record.Operation) {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,6 +72,28 @@ func TestOtherWritesWithLongOverlap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			calls := append([]call{makeWrite(10, 11, makePutChange(0, 1), makePutChange(1, 2)).withKind(record.KindBatch)}, test.calls...)
 			requireViolation(t, writeRecordWithTimeline(t, record.Timeline{}, calls...), Options{SkipFinal: true}, test.expected)
+		})
+	}
+}
+
+func TestConflictWithAnAmbiguousWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected Rule
+		// absentCount nodes miss the first put. One further node fails at failedAt.
+		absentCount int
+		failedAt    int64
+	}{
+		"a holder fails before the commit": {"", 3, 5002},
+		"a holder fails after the commit":  {RuleSpuriousConflict, 3, 6000},
+		"seven holders remain":             {RuleSpuriousConflict, 2, 5002},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outages := []*record.Outage{makeOutage(record.OutagePause, "node-9", test.failedAt, 9000)}
+			for index := range test.absentCount {
+				outages = append(outages, makeOutage(record.OutagePause, fmt.Sprint("node-", index), 1000, 6500))
+			}
+			calls := []call{makePut(5000, 5001, 1), makePut(7000, 7001, 2).withOutcome(conflict)}
+			requireViolation(t, writeRecordWithTimeline(t, record.Timeline{Outages: outages}, calls...), Options{SkipFinal: true}, test.expected)
 		})
 	}
 }

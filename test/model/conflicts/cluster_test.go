@@ -18,6 +18,7 @@ const (
 type variant struct {
 	keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks bool
 	omitsTripleBatches, ignoresWitnesses, trustsRestartedMembers           bool
+	trustsAmbiguousBatches, ignoresHolders, ignoresCommits                 bool
 }
 
 type batch struct {
@@ -38,7 +39,8 @@ func (c chain) countCommon(other chain) (count int) {
 	return count
 }
 
-type logEntry struct{ time, accepted, certified, committed int }
+// logEntry has the last version held as accepted, and the last of width 2 and of width 3 as double and triple.
+type logEntry struct{ time, accepted, certified, committed, double, triple int }
 
 type member struct {
 	promised, run        int
@@ -49,9 +51,12 @@ type member struct {
 
 func (c *cluster) extendLog(m *member) {
 	entry := logEntry{time: c.getTime(), accepted: len(m.history), certified: max(m.certified, m.committed), committed: m.committed}
-	for index, held := range m.history {
-		if held.fastQuorum == writeQuorum && !c.omitsTripleBatches {
-			entry.certified = max(entry.certified, index+1)
+	entry.double, entry.triple = m.committed, m.committed
+	for index, held := range m.history[m.committed:] {
+		if held.fastQuorum != writeQuorum {
+			entry.double = m.committed + index + 1
+		} else if !c.omitsTripleBatches {
+			entry.triple = m.committed + index + 1
 		}
 	}
 	m.log = append(m.log, entry)
@@ -65,11 +70,12 @@ type term struct {
 }
 
 // findDecidable returns the highest version that the term's replies decide, together with those of furtherSlots.
-func (t *term) findDecidable(furtherSlots uint) int {
+// It ignores each fast quorum below minFastQuorum.
+func (t *term) findDecidable(furtherSlots uint, minFastQuorum int) int {
 	for version := len(t.history); version > 0; version-- {
 		last := t.history[version-1]
 		isFast := last.ballot == t.ballot && bits.OnesCount(t.acceptors[version]|furtherSlots) >= last.fastQuorum
-		if isFast || bits.OnesCount(t.certifiers[version]|furtherSlots) >= writeQuorum {
+		if (isFast && last.fastQuorum >= minFastQuorum) || bits.OnesCount(t.certifiers[version]|furtherSlots) >= writeQuorum {
 			return version
 		}
 	}
@@ -84,6 +90,10 @@ type cluster struct {
 	decided chain
 	// decidedVersions has the length of decided at each time. The present time is its length.
 	decidedVersions []int
+	// unambiguousVersion is the highest one that was decided without the fast path of width 3.
+	unambiguousVersion int
+	// unambiguousVersions has it at each time, and quorumVersions the highest version that writeQuorum members held.
+	unambiguousVersions, quorumVersions []int
 }
 
 func newCluster(seed uint64, rule variant) *cluster {
@@ -92,7 +102,7 @@ func newCluster(seed uint64, rule variant) *cluster {
 		c.extendLog(&c.members[slot])
 	}
 	c.startTerm()
-	c.decidedVersions = []int{0}
+	c.recordVersions()
 	return c
 }
 
@@ -116,7 +126,7 @@ func (c *cluster) startTerm() {
 				unfenced |= 1 << slot
 			}
 		}
-		if version := earlier.findDecidable(unfenced); version > len(next.history) {
+		if version := earlier.findDecidable(unfenced, writeQuorum); version > len(next.history) {
 			next.history = earlier.history[:version]
 		}
 	}
@@ -138,6 +148,7 @@ func (c *cluster) deliverHistory(t *term, withCertificate bool) {
 		for index := 0; index < len(m.log) && !c.keepsUndoneVersions; index++ {
 			entry := &m.log[index]
 			entry.accepted, entry.certified = min(entry.accepted, commonVersion), min(entry.certified, commonVersion)
+			entry.double, entry.triple = min(entry.double, commonVersion), min(entry.triple, commonVersion)
 		}
 		m.promised, m.history, m.certified = t.ballot, t.history, min(m.certified, commonVersion)
 		for version := range len(t.history) + 1 {
@@ -148,9 +159,10 @@ func (c *cluster) deliverHistory(t *term, withCertificate bool) {
 		}
 		c.extendLog(m)
 	}
-	if version := t.findDecidable(0); version > len(c.decided) {
+	if version := t.findDecidable(0, writeQuorum); version > len(c.decided) {
 		c.decided = t.history[:version]
 	}
+	c.unambiguousVersion = max(c.unambiguousVersion, t.findDecidable(0, memberCount))
 }
 
 func (c *cluster) commitHistory() {
@@ -191,5 +203,16 @@ func (c *cluster) runStep() {
 	default:
 		c.restartMembers()
 	}
+	c.recordVersions()
+}
+
+func (c *cluster) recordVersions() {
+	var heldVersions [memberCount]int
+	for slot := range c.members {
+		heldVersions[slot] = len(c.members[slot].history)
+	}
+	slices.Sort(heldVersions[:])
+	c.quorumVersions = append(c.quorumVersions, heldVersions[memberCount-writeQuorum])
+	c.unambiguousVersions = append(c.unambiguousVersions, c.unambiguousVersion)
 	c.decidedVersions = append(c.decidedVersions, len(c.decided))
 }

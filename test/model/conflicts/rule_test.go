@@ -19,6 +19,7 @@ var (
 	errFalseConflict  = errors.New("base version omits a batch that was acknowledged before the write began")
 	errMissedConflict = errors.New("base version includes a batch that was created after the write began")
 	errStalledBatch   = errors.New("base version includes a tentative batch that four of its witnesses lacked when the write began")
+	errMinorityBatch  = errors.New("base version includes an undecided batch of width 3 that under seven members held when the write began")
 )
 
 // findEntry returns the member's state at instant, or false with its earliest state.
@@ -33,12 +34,11 @@ func (m *member) findEntry(instant int) (logEntry, bool) {
 
 // findBase is the rule. The reporters have committed no more than decidedVersion of known.
 func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedVersion int) (version int, isUncertain bool) {
-	var accepted, certified []uint64
+	var reports []quorum.BaseReport
 	provenVersion, possibleVersion := 0, 0
 	for _, slot := range reporters {
 		m := &c.members[slot]
 		entry, isExact := m.findEntry(startedAt)
-		accepted, certified = append(accepted, uint64(entry.accepted)), append(certified, uint64(entry.certified))
 		// Hashes show a common version only from decidedVersion on.
 		commonVersion := m.history.countCommon(known)
 		if commonVersion < decidedVersion {
@@ -48,14 +48,14 @@ func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedV
 			commonVersion = len(known)
 		}
 		possibleVersion = max(possibleVersion, min(entry.accepted, max(commonVersion, decidedVersion)))
+		report := quorum.BaseReport{Accepted: uint64(entry.double), Certified: uint64(entry.certified), Triple: uint64(entry.triple)}
 		if isExact || c.trustsShortLogs {
 			provenVersion = max(provenVersion, min(entry.accepted, commonVersion))
+			report.Held, report.Committed = uint64(min(entry.triple, max(commonVersion, decidedVersion))), uint64(entry.committed)
 		}
+		reports = append(reports, report)
 	}
-	bound := int(quorum.FindBaseBound(accepted, certified))
-	if c.trustsOldDisks {
-		bound = int(max(accepted[1], certified[memberCount-writeQuorum]))
-	}
+	bound := c.findBound(reports)
 	for version := bound; version > decidedVersion && !c.ignoresWitnesses; version-- {
 		if version <= len(known) && c.countLackingWitnesses(startedAt, reporters, known, version).ExcludesWriteQuorum() {
 			bound = version - 1
@@ -63,6 +63,57 @@ func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedV
 	}
 	bound = min(bound, possibleVersion)
 	return min(bound, provenVersion), provenVersion < bound
+}
+
+// findBound applies quorum.FindBaseBounds, with the changes of the variant.
+func (c *cluster) findBound(reports []quorum.BaseReport) int {
+	for index := range reports {
+		if c.ignoresHolders {
+			reports[index].Held = 0
+		}
+		if c.ignoresCommits {
+			reports[index].Committed = 0
+		}
+	}
+	if c.trustsOldDisks {
+		// One more report without a batch removes the slack for one member.
+		reports = append(reports, quorum.BaseReport{})
+	}
+	supported, possible := quorum.FindBaseBounds(reports)
+	if c.trustsAmbiguousBatches {
+		return int(possible)
+	}
+	return int(supported)
+}
+
+// findRequiredBase returns the lowest base version without a false conflict. It omits a batch that the fast path of width 3
+// has decided only if fewer than writeQuorum reporters held it at startedAt, and none had committed it.
+func (c *cluster) findRequiredBase(startedAt int, reporters []int) int {
+	version := c.decidedVersions[startedAt]
+	for ; version > c.unambiguousVersions[startedAt]; version-- {
+		holderCount, isCommitted := 0, false
+		for _, slot := range reporters {
+			if entry, isExact := c.members[slot].findEntry(startedAt); isExact {
+				isCommitted = isCommitted || entry.committed >= version
+				if entry.accepted >= version && c.members[slot].history.countCommon(c.decided) >= version {
+					holderCount++
+				}
+			}
+		}
+		if isCommitted || (holderCount >= writeQuorum && c.decided[version-1].fastQuorum == writeQuorum) {
+			break
+		}
+	}
+	return version
+}
+
+// isMinorityBatch reports whether version was undecided and on fewer than writeQuorum members at startedAt,
+// and no reporter shows a certificate or a batch of width 2 for it.
+func (c *cluster) isMinorityBatch(startedAt int, reporters []int, version int) bool {
+	return version > max(c.decidedVersions[startedAt], c.quorumVersions[startedAt]) && !slices.ContainsFunc(reporters, func(slot int) bool {
+		entry, _ := c.members[slot].findEntry(startedAt)
+		return max(entry.certified, entry.double) >= version
+	})
 }
 
 // countLackingWitnesses counts the reporters whose logs lack version at instant, and that have run since its creation.
@@ -88,7 +139,9 @@ func (c *cluster) checkWrite() (isCertain bool, err error) {
 		return false, errMissedConflict
 	case version > decidedVersion && c.countLackingWitnesses(startedAt, reporters, known, version).WitnessCount > memberCount-writeQuorum:
 		return false, errStalledBatch
-	case !isUncertain && version < c.decidedVersions[startedAt]:
+	case c.isMinorityBatch(startedAt, reporters, version):
+		return false, errMinorityBatch
+	case !isUncertain && version < c.findRequiredBase(startedAt, reporters):
 		return false, errFalseConflict
 	default:
 		return !isUncertain, nil
@@ -130,6 +183,9 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{omitsTripleBatches: true}:     errFalseConflict,
 		{ignoresWitnesses: true}:       errStalledBatch,
 		{trustsRestartedMembers: true}: errFalseConflict,
+		{trustsAmbiguousBatches: true}: errMinorityBatch,
+		{ignoresHolders: true}:         errFalseConflict,
+		{ignoresCommits: true}:         errFalseConflict,
 	} {
 		_, err := runSchedules(t, rule)
 		require.ErrorIs(t, err, expected, "%+v", rule)
