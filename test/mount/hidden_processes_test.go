@@ -52,7 +52,7 @@ func testHiddenProcessSavesAfterReload(t *testing.T, f *fixture) {
 		// Another program's save leaves the editor outdated.
 		f.PutFile(name, []byte("their draft"))
 		f.first.requireScript(fmt.Sprintf("for i in 1 2 3 4 5; do sed -i 's/ draft/s/' %s && break; done", name))
-		require.ErrorIs(t, saveMethods[method](f.first.getPath(name), "ours"), syscall.ESTALE, method)
+		require.ErrorIs(t, saveWithoutFork(method, f.first.getPath(name), "ours"), syscall.ESTALE, method)
 		f.RequireFile(name, []byte("theirs"))
 	}
 }
