@@ -52,5 +52,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"unchecked-replica-releases", "internal/node/repair.TestUncheckedReplicaDeletesNoSpreadContent", []edit{
 		{"node/gc/data_allocations.go", "c.repairer.ExpediteFirstCheck(owner)", "false"},
+		// Either rule alone keeps the content.
+		{"node/gc/range_check.go", "if len(request.Ranges) == 0 {", "if true {"},
 	}},
 })

@@ -13,10 +13,8 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-const format3Build = `{"release":"0.1.9","min_wire_version":3,"max_wire_version":3}`
-
 // loseClusterVersion stops all nodes at wire.MaxVersion, and empties the controller.
-// confirm sends the request that precedes the opening of the first node's store, as format3Build.
+// confirm sends the request that precedes the opening of the first node's store, as format4Build.
 func (c *testCluster) loseClusterVersion(t *testing.T) (others []*testNode, confirm func() api.ErrorCode) {
 	nodes := c.startNodes(cluster.MemberCount)
 	waitUntil(t, func() bool { return c.getStatus().ClusterVersion == wire.MaxVersion })
@@ -25,7 +23,7 @@ func (c *testCluster) loseClusterVersion(t *testing.T) (others []*testNode, conf
 	require.NoError(t, err)
 	url := "https://" + c.addresses[0] + api.PathPrefix + api.ConfirmCertificateEndpoint.Path
 	return nodes[1:], func() api.ErrorCode {
-		return callAsBuild(t, format3Build, credentials.NewControllerClientConfig(), http.MethodPost, url, api.Empty{}).Code
+		return callAsBuild(t, format4Build, credentials.NewControllerClientConfig(), http.MethodPost, url, api.Empty{}).Code
 	}
 }
 

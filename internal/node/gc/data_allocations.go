@@ -30,7 +30,7 @@ func (c *Collector) observeSpreading(allocation cluster.AllocationID, state *his
 
 // runReleases takes one step of an owner's committed queue in each data allocation. Each step may be repeated at any later time.
 func (c *Collector) runReleases(owner cluster.AllocationID, done func(error)) {
-	// Before cluster version 4, no other member confirms the lists of this one.
+	// The other members would refuse to confirm the lists of a replica that lacks keys.
 	if c.repairer.ExpediteFirstCheck(owner) {
 		done(errMayLackKeys)
 		return
