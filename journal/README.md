@@ -148,6 +148,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [flaky-tests](flaky-tests.md) | The search for flaky tests | Record |
 | [test-review](test-review.md) | A review of the tests that changed since 0.1.0 | Current |
 | [second-reading](second-reading.md) | A review of later changes to tests, and of the arguments for the open bugs | Record |
+| [second-reading-of-format-5](second-reading-of-format-5.md) | A review of the tests that format 5 changed | Record |
 | [promise-review](promise-review.md) | A comparison of the manual's promises with those of the format 3 release | Record |
 | [tests](tests/README.md) | One report for each attempt to break a change, by someone who did not write it | Record |
 | [review](review.md) | A review of the code around the protocol | Record |

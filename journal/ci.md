@@ -152,3 +152,32 @@ A run took 1,289 s on 32 idle cores. With `-race`, the package `test` took 419 s
 They now follow the other clusters, beside `test`, so no more clusters run at once than before. The expected failures took 230 s, nine at a time, and mostly wait. They cannot fail CI, and now run 17 at a time.
 
 `overload` passed three runs of 12 to 15 s, and `mount-lease` three of 39 to 41 s, at load averages of 55 to 96. CI now runs both without `-race`, and so every episode.
+
+## One runner for all checkouts
+
+A run took 1,289 to 1,374 s, in stages whose critical path used 4 to 8 of 32 cores. Two checkouts also starved each other's clusters.
+
+| Option | Verdict |
+|---|---|
+| Each cluster takes a token in `clustertest.Start` | Rejected on paper. A parent holds its token while its subtests wait for a slot of `-parallel`, which other tests hold while they wait for tokens: a deadlock |
+| Split `test` by area, and let one runner reserve cores for each package, as locked files | Chosen. It needs no change in any test, and covers the controllers that run inside a test's process |
+
+Each job has its own session, so Linux gives its clients the same share as each server. An unfinished run at load averages of 370 to 630 had no failure by starvation in its first 16 jobs, the fault test among them.
+
+| Attempt | Result |
+|---|---|
+| The runner takes the queue's lock again at once | Five pre-merge checks waited 15 to 20 minutes behind one run of CI. It now pauses for two polls |
+| A core for each instrumented cluster, and two thirds for the others | Stopped after 9 minutes, at about a third of the jobs. Other work shared the machine |
+| Two thirds and a half, with the clockless sessions at the lowest priority | 975 s, with the dependencies compiled and other work during the first half. The verdict came after 860 s |
+| Deleting old files of Go's build cache to keep the disk from filling | It broke running builds, and made them compile the dependencies again. Eight checkouts filled 40 GB in 100 minutes |
+
+The pre-merge check took 127 s alone at a load of 100, and 9 minutes when five ran at once: the machine's CPU is then the limit.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `TestReadAheadFillsTheLinkForOneAndSeveralStreams`, twice | Downloads of one virtual instant reached the link in the scheduler's order | The order of their offsets. 25 runs then had identical times |
+| `HiddenProcessSavesAfterReload` | [A bug of the mount](bugs/open-hidden-editor-forks.md), which other tests' forks triggered | The bug has its own test |
+| The mutant `unchecked-replica-releases` survived | Without wire version 3, the members' confirmation always covers the same case | It removes both rules |
+| Two tests of a lost cluster version | They posed as a build of wire version 3, which is now refused at once | They pose as release 0.2.0 |
+
+The pre-merge check missed the last two, because it selects clusters and mutants by the changed files.

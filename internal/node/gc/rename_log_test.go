@@ -178,6 +178,7 @@ func TestDeletionAtARotatedPathFreesSpaceAfterADeletedSnapshotWithoutThreeMember
 	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log.1"})
 	f.requireFragmentCount(time.Minute, 1)
 
+	f.overwriteFile("log", 1)
 	f.KillNodes(8, 9, 10)
 	f.overwriteFile("log", 1)
 	f.renameFile("log", "log.1")
@@ -185,8 +186,8 @@ func TestDeletionAtARotatedPathFreesSpaceAfterADeletedSnapshotWithoutThreeMember
 	f.deleteSnapshot("nightly")
 	f.Clock.Advance(time.Minute)
 	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log"})
-	// The rotated file remains, and the snapshot's version, which precedes it at the path.
-	f.requireFragmentCount(time.Minute, 2)
+	// The rotated file remains, and the two versions that precede it at the path.
+	f.requireFragmentCount(time.Minute, 3)
 }
 
 func TestDeletedCopiesAreReleasedWithoutACheckOfHolders(t *testing.T) {
