@@ -181,3 +181,5 @@ The pre-merge check took 127 s alone at a load of 100, and 9 minutes when five r
 | Two tests of a lost cluster version | They posed as a build of wire version 3, which is now refused at once | They pose as release 0.2.0 |
 
 The pre-merge check missed the last two, because it selects clusters and mutants by the changed files.
+
+With empty Go caches on an idle machine, a run then passed in 982 s, of which the verdict took 886. The target of 15 minutes is missed: the load average was 230 after 9 minutes, and the instrumented fault test and the expected failures then run alone for 4.
