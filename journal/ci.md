@@ -183,3 +183,4 @@ The pre-merge check took 127 s alone at a load of 100, and 9 minutes when five r
 The pre-merge check missed the last two, because it selects clusters and mutants by the changed files.
 
 With empty Go caches on an idle machine, a run then passed in 982 s, of which the verdict took 886. The target of 15 minutes is missed: the load average was 230 after 9 minutes, and the instrumented fault test and the expected failures then run alone for 4.
+A second run of that commit took 969 s, and [failed in one test](bugs/open-refusal-after-eight-seconds.md).
