@@ -82,13 +82,11 @@ func newMachine(s *settings, r role, index int) *machine {
 				"--join-token-file", filepath.Join(s.credentialsDirectory, security.JoinTokenFileName))
 			added.metricsAddress = node.getMetricsAddress()
 		}
-	case roleGenerator:
+	case roleGateway:
 		// The gateway serves only as a home, so its S3 port is not exposed.
-		if s.hasGateways {
-			addServer(kindGateway, index, controllers, "--listen", own.getMetricsAddress(), "--forward-listen", own.getListenAddress(0),
-				"--forward-advertise", own.getAddress(0),
-				"--join-token-file", filepath.Join(s.credentialsDirectory, security.GatewayJoinTokenFileName))
-		}
+		addServer(kindGateway, index, controllers, "--listen", own.getMetricsAddress(), "--forward-listen", own.getListenAddress(0),
+			"--forward-advertise", own.getAddress(0),
+			"--join-token-file", filepath.Join(s.credentialsDirectory, security.GatewayJoinTokenFileName))
 	}
 	return m
 }

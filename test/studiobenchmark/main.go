@@ -26,13 +26,14 @@ import (
 	"github.com/picoleta/ostraka/internal/tools/bench"
 )
 
-const usage = `usage: studiobenchmark local [FLAGS]                               everything, on this machine
-       studiobenchmark init [FLAGS]                                write the credentials that all machines need
-       studiobenchmark controller|storage|generator start [FLAGS]  start this machine's servers; a generator also sets up
-       studiobenchmark controller|storage|generator run [FLAGS]    apply this machine's part of the schedule
-       studiobenchmark controller|storage|generator stop [FLAGS]
-       studiobenchmark table DIRECTORY...                          print the tables from the machines' output directories
-       studiobenchmark echo HOST:PORT                              serve the echoes of 'ostraka bench --echo-servers'
+const usage = `usage: studiobenchmark local [FLAGS]       everything, on this machine
+       studiobenchmark init [FLAGS]        write the credentials that all machines need
+       studiobenchmark ROLE start [FLAGS]  start this machine's servers; a generator also sets up
+       studiobenchmark ROLE run [FLAGS]    apply this machine's part of the schedule
+       studiobenchmark ROLE stop [FLAGS]
+       studiobenchmark table DIRECTORY...  print the tables from the machines' output directories
+       studiobenchmark echo HOST:PORT      serve the echoes of 'ostraka bench --echo-servers'
+ROLE is controller, storage, gateway or generator.
 `
 
 func main() {
@@ -104,6 +105,7 @@ func createCredentials(ctx context.Context, s *settings) error {
 // localDefaults scale the full size down to about 4 cores.
 var localDefaults = map[string]string{
 	"controller-hosts": repeatLoopback(3), "storage-hosts": repeatLoopback(15), "generator-hosts": repeatLoopback(2),
+	"gateway-hosts":     repeatLoopback(2),
 	"nodes-per-machine": "2", "allocations": "800", "clients": "300", "rate": "250", "echo-rate": "20", "mounts": "2",
 }
 

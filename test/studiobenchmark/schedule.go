@@ -102,8 +102,8 @@ func (s *settings) planNodeFaults(random *rand.Rand, start, end time.Duration) (
 }
 
 func (s *settings) planGatewayFaults(start, end time.Duration) (faults []fault) {
-	for killAt := start + firstGatewayFault; s.hasGateways && killAt < end; killAt += gatewayFaultInterval {
-		name := formatName(kindGateway, len(faults)%len(s.hosts[roleGenerator]))
+	for killAt := start + firstGatewayFault; len(s.hosts[roleGateway]) > 0 && killAt < end; killAt += gatewayFaultInterval {
+		name := formatName(kindGateway, len(faults)%len(s.hosts[roleGateway]))
 		faults = append(faults, fault{faultDown, name, killAt, min(killAt+gatewayDownTime, end)})
 	}
 	return faults

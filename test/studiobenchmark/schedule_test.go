@@ -11,8 +11,9 @@ import (
 // newTestSettings returns the defaults, which are the full size if there are 60 storage machines.
 func newTestSettings(t *testing.T, storageCount int, arguments ...string) *settings {
 	s, flags := newSettings()
-	require.NoError(t, flags.Parse(append(arguments, "--data-dir=data", "--output-dir=output", "--credentials=credentials",
-		"--controller-hosts", repeatLoopback(3), "--storage-hosts", repeatLoopback(storageCount), "--generator-hosts", repeatLoopback(35))))
+	require.NoError(t, flags.Parse(append([]string{"--gateway-hosts", repeatLoopback(6), "--data-dir=data", "--output-dir=output",
+		"--credentials=credentials", "--controller-hosts", repeatLoopback(3), "--storage-hosts", repeatLoopback(storageCount),
+		"--generator-hosts", repeatLoopback(35)}, arguments...)))
 	require.NoError(t, s.validate())
 	return s
 }
@@ -56,7 +57,7 @@ func TestFullSizeSchedule(t *testing.T) {
 
 func TestSmallestClusterHasOneFaultOfEachKind(t *testing.T) {
 	for seed := range 20 {
-		s := newTestSettings(t, 2, "--nodes-per-machine=5", "--gateways=false", "--phases=faults:61s:1", "--seed", strconv.Itoa(seed))
+		s := newTestSettings(t, 2, "--nodes-per-machine=5", "--gateway-hosts=", "--phases=faults:61s:1", "--seed", strconv.Itoa(seed))
 		for second := range 61 {
 			counts := countActiveFaults(t, s.planFaults(), time.Minute+time.Duration(second)*time.Second)
 			require.Equal(t, []int{1, 1, 1}, []int{counts[faultDown], counts[faultPaused], counts[faultSlow]})
@@ -73,7 +74,9 @@ func TestEveryFaultHasOneMachineAndEveryServerItsOwnPorts(t *testing.T) {
 	}
 	for _, r := range roles {
 		for index := range s.hosts[r] {
-			usePorts(s.getEndpoint(r, index))
+			if r != roleGenerator {
+				usePorts(s.getEndpoint(r, index))
+			}
 			for name := range newMachine(s, r, index).servers {
 				machineCounts[name]++
 			}

@@ -23,9 +23,10 @@ const (
 	roleController role = "controller"
 	roleStorage    role = "storage"
 	roleGenerator  role = "generator"
+	roleGateway    role = "gateway"
 )
 
-var roles = []role{roleController, roleStorage, roleGenerator}
+var roles = []role{roleController, roleStorage, roleGateway, roleGenerator}
 
 // The phases whose names select faults.
 const (
@@ -47,7 +48,6 @@ type settings struct {
 	host                                                 string
 	hosts                                                map[role][]string
 	portBase, nodesPerMachine, rackCount                 int
-	hasGateways                                          bool
 
 	allocationCount int
 	clients         bench.ClientsConfig
@@ -98,7 +98,6 @@ func newSettings() (*settings, *pflag.FlagSet) {
 	flags.IntVar(&s.portBase, "port-base", 7000, "first port; the cluster takes about two for each node")
 	flags.IntVar(&s.nodesPerMachine, "nodes-per-machine", 10, "nodes on each storage machine")
 	flags.IntVar(&s.rackCount, "racks", 15, "failure domains, over which the storage machines are spread")
-	flags.BoolVar(&s.hasGateways, "gateways", true, "run a gateway on each generator machine, which can be a home of busy allocations")
 	flags.IntVar(&s.allocationCount, "allocations", 80_000, "number of allocations")
 	flags.IntVar(&s.clients.ClientCount, "clients", 30_000, "number of clients")
 	flags.IntVar(&s.clients.MountCount, "mounts", 70, "number of the clients that are real mounts")
@@ -184,13 +183,13 @@ func (e endpoint) getMetricsAddress() string { return endpoint{"127.0.0.1", e.po
 
 // getEndpoint returns that of a machine's controller, echo server or gateway.
 func (s *settings) getEndpoint(r role, index int) endpoint {
-	firstIndexes := map[role]int{roleStorage: maxControllerCount, roleGenerator: maxControllerCount + len(s.hosts[roleStorage])}
+	firstIndexes := map[role]int{roleStorage: maxControllerCount, roleGateway: maxControllerCount + len(s.hosts[roleStorage])}
 	return endpoint{s.hosts[r][index], s.portBase + 2*(firstIndexes[r]+index)}
 }
 
 func (s *settings) getNodeEndpoint(nodeIndex int) endpoint {
-	lastGateway := s.getEndpoint(roleGenerator, len(s.hosts[roleGenerator])-1)
-	return endpoint{s.hosts[roleStorage][nodeIndex/s.nodesPerMachine], lastGateway.port + 2*(1+nodeIndex)}
+	firstIndex := maxControllerCount + len(s.hosts[roleStorage]) + len(s.hosts[roleGateway])
+	return endpoint{s.hosts[roleStorage][nodeIndex/s.nodesPerMachine], s.portBase + 2*(firstIndex+nodeIndex)}
 }
 
 func (s *settings) joinAddresses(r role) string {

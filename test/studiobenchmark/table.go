@@ -41,8 +41,8 @@ func writeTables(output io.Writer, directories []string) error {
 	} else if count < r.clients.GeneratorCount {
 		err = errors.Join(err, fmt.Errorf("only %d of %d generator processes have a report", count, r.clients.GeneratorCount))
 	}
-	fmt.Fprintf(output, "# Studio benchmark\n\nReports of %d controller, %d storage and %d generator machines.\n",
-		len(r.machines[roleController]), len(r.machines[roleStorage]), len(r.machines[roleGenerator]))
+	fmt.Fprintf(output, "# Studio benchmark\n\nReports of %d controller, %d storage, %d gateway and %d generator machines.\n",
+		len(r.machines[roleController]), len(r.machines[roleStorage]), len(r.machines[roleGateway]), len(r.machines[roleGenerator]))
 	err = errors.Join(err, r.clients.WriteText(output), r.clients.CheckAnswers())
 	r.writeCompletions(output)
 	r.writeSlowestMachines(output)

@@ -290,6 +290,9 @@ func (r *clientsRecorder) recordTask(t task, result outcome, traced *trace) {
 	}
 	if class == outcomeError {
 		message := fmt.Sprintf("%.200s", variableTextPattern.ReplaceAllString(result.err.Error(), "_"))
+		if t.target.allocation < busiestAllocationCount {
+			message = fmt.Sprintf("in the %d busiest allocations: %s", busiestAllocationCount, message)
+		}
 		if phase.ErrorCounts[message] == 0 && len(phase.ErrorCounts) >= maxErrorKindCount {
 			message = "other"
 		}
