@@ -183,4 +183,6 @@ The pre-merge check took 127 s alone at a load of 100, and 9 minutes when five r
 The pre-merge check missed the last two, because it selects clusters and mutants by the changed files.
 
 With empty Go caches on an idle machine, a run then passed in 982 s, of which the verdict took 886. The target of 15 minutes is missed: the load average was 230 after 9 minutes, and the instrumented fault test and the expected failures then run alone for 4.
-A second run of that commit took 969 s, and [failed in one test](bugs/open-refusal-after-eight-seconds.md).
+A second run of that commit took 969 s, and [failed in one test](bugs/refusal-after-eight-seconds.md).
+A third failed in the fault test, on a bug of the product that needed a starved machine: a put was refused with 7 members reachable.
+That test's six clusters run closed loops, and had reserved 8 cores, so they ran beside both runs of the mount's tests and the instrumented unit tests, at a load average of 275. They now reserve three each.

@@ -485,4 +485,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [An allocation with thousands of clients does not recover from a stall](open-busy-allocation-does-not-recover.md)
 - Open: [An editor outside the PID namespace that forks during its save replaces another](open-hidden-editor-forks.md)
 - Open: [A save got a false conflict under overload](open-false-conflict-under-overload.md)
-- Open: [Uploads without a write quorum were once refused after 8 s](open-refusal-after-eight-seconds.md)
+- [Uploads without a write quorum were once refused after 8 s](refusal-after-eight-seconds.md)

@@ -35,9 +35,11 @@ func NewContentReader(seed string, size int64) io.Reader {
 	return io.LimitReader(rand.NewChaCha8(sha256.Sum256([]byte(seed))), size)
 }
 
-// MakeContent returns all bytes of NewContentReader.
+// MakeContent returns all bytes of NewContentReader. Use PutLargeFile above 64 MiB: the race detector cannot be preempted
+// while it marks a buffer, so a garbage collection then stops all tests of the process for seconds.
 func MakeContent(seed string, size int64) []byte {
-	content, _ := io.ReadAll(NewContentReader(seed, size)) // The generator never fails.
+	content := make([]byte, size)
+	_, _ = io.ReadFull(NewContentReader(seed, size), content) // The generator never fails.
 	return content
 }
 
@@ -63,6 +65,14 @@ func CreateAllocation(t *testing.T, c *clustertest.Cluster, name string) *client
 func PutFile(t *testing.T, allocation *client.Allocation, path string, content []byte) client.WriteResult {
 	t.Helper()
 	result, err := allocation.PutBytes(t.Context(), path, content, client.PutOptions{})
+	require.NoError(t, err, path)
+	return result
+}
+
+// PutLargeFile saves the bytes of NewContentReader(path, size) without holding them in memory, and requires success.
+func PutLargeFile(t *testing.T, allocation *client.Allocation, path string, size int64) client.WriteResult {
+	t.Helper()
+	result, err := allocation.Put(t.Context(), path, NewContentReader(path, size), client.PutOptions{Size: size})
 	require.NoError(t, err, path)
 	return result
 }

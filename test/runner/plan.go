@@ -15,8 +15,8 @@ const (
 	knownBugsDirectory  = "test/knownbugs"
 	mutantsDirectory    = "test/mutants"
 	saturationDirectory = "test/saturation"
-	// instrumentedFaultClusterCores is what one cluster of the fault test needs with -race.
-	instrumentedFaultClusterCores = 7
+	// One cluster of the fault test needs these cores, without and with -race.
+	faultClusterCores, instrumentedFaultClusterCores = 3, 7
 	// Other tests put the same kinds of load on instrumented servers as these do.
 	testsWithoutRace = "^(TestBenchFindsNoWrongAnswerOn30Nodes|TestPromisesHold(DuringOperatorProcedures|OnTwoDevices|UnderOverload)" +
 		"|TestMountsKeepSavesAfterLeasesExpire)$"
@@ -40,7 +40,7 @@ var (
 	// dependentDirectories names the further packages with clusters that a change below a path is likely to break.
 	dependentDirectories = map[string][]string{
 		"cmd/":                   {"test/cli", "test/deployment"},
-		"internal/controlplane/": {"test/access", "test/controllers", "test/membership", "test/status"},
+		"internal/controlplane/": {"internal/controlplane/server", "test/access", "test/controllers", "test/membership", "test/status"},
 		"internal/engine/":       {"internal/engine"},
 		"internal/filesync/":     {"internal/filesync", "test/cli"},
 		"internal/mount/":        {"test/mount"},
@@ -142,7 +142,9 @@ func (p planner) newClusterJob(directory string, hasRace bool) job {
 		// It requires answers within the product's own timeouts, so it runs last, when the clockless jobs have ended.
 		clusterCount, seconds = p.countInstrumentedFaultClusters(), -1
 		coreCount = clusterCount * (instrumentedFaultClusterCores + 2)
-	case directory == faultsDirectory || directory == saturationDirectory:
+	case directory == faultsDirectory:
+		coreCount = clusterCount * faultClusterCores
+	case directory == saturationDirectory:
 		coreCount = clusterCount + 2
 	}
 	j := p.newTestJob(directory, hasRace, []string{directory}, fmt.Sprint("-parallel=", clusterCount))

@@ -43,7 +43,7 @@ func TestFileThatFullMembersCannotStoreKeepsOnlyItsOwnVersions(t *testing.T) {
 	}
 	c.WaitHealthy()
 	keptVersion := fmt.Sprint(harness.PutFile(t, allocation, "large", []byte("first")).Version)
-	harness.PutFile(t, allocation, "large", harness.MakeContent("large", 120<<20))
+	harness.PutLargeFile(t, allocation, "large", 120<<20)
 	deletedVersion := fmt.Sprint(harness.PutFile(t, allocation, "deleted", []byte("content")).Version)
 	c.MustRun("rm", "film/deleted")
 	c.MustRun("allocation", "set", "film", "--retention", "0", "--force")
