@@ -176,7 +176,7 @@ The pre-merge check took 127 s alone at a load of 100, and 9 minutes when five r
 | Failure | Cause | Fix |
 |---|---|---|
 | `TestReadAheadFillsTheLinkForOneAndSeveralStreams`, twice | Downloads of one virtual instant reached the link in the scheduler's order | The order of their offsets. 25 runs then had identical times |
-| `HiddenProcessSavesAfterReload` | [A bug of the mount](bugs/open-hidden-editor-forks.md), which other tests' forks triggered | The bug has its own test |
+| `HiddenProcessSavesAfterReload` | [A bug of the mount](bugs/mount-hidden-editor-forks.md), which other tests' forks triggered | The bug has its own test |
 | The mutant `unchecked-replica-releases` survived | Without wire version 3, the members' confirmation always covers the same case | It removes both rules |
 | Two tests of a lost cluster version | They posed as a build of wire version 3, which is now refused at once | They pose as release 0.2.0 |
 

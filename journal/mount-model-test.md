@@ -60,6 +60,8 @@ Its first 12 seeds found two more bugs: [a short copy](bugs/mount-copy-ends-at-s
 A fifth step resolves a path by `O_PATH`, lets the other mount save, and then opens it, which must not use [the earlier call's read](mount-rounds.md). All 4 seeds fail if an open trusts any last lookup of its thread.
 With it, one seed showed an error of the model: a thread's read of another mount's appends counts for its sibling, who holds the file's lock, so that patch is no conflict. The model now omits that read.
 
+The model repeats a refused rename of one version again, which it skipped for a while. The rename must be refused. Its copy is optional, because an eviction makes the mount forget the first one, and no later call depends on it.
+
 ## Not covered
 
 Concurrent calls, processes of one mount that share unsaved changes, shells, outages, and `last-writer-wins`. `TestCommandAndTools` runs Git, SQLite with two connections, `sed -i` and Vim, in turn and with an overlap.

@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -40,8 +39,9 @@ type edit struct {
 	// Only the mutex guards the fields below.
 
 	fence locks.Fence
-	// lockOwner identifies a hidden saver, once a request has named it.
-	lockOwner procfs.Process
+	// lockOwner identifies a hidden saver, once a request has named it. hasNamedWriter means that this request was a change.
+	lockOwner      procfs.Process
+	hasNamedWriter bool
 	// isRedirected means that the handle of the last change is used as a shell's redirection is.
 	isRedirected bool
 	// hasCachedPages means that the kernel has read the edit into its pages.
@@ -174,7 +174,9 @@ func (f *fileSystem) modifyFile(ctx context.Context, h *fileHandle, change modif
 		n.volume.bases.RecordChange(n.GetPath(), h.opener, n.Entry.Stamp, h.opened, !change.isAppend)
 	}
 	n.recordPageUse(h, h.hasDirectWrites)
-	e.lockOwner = cmp.Or(h.opener.WithLockOwner(change.lockOwner), e.lockOwner)
+	if owner := h.opener.WithLockOwner(change.lockOwner); owner.IsLockOwner() {
+		e.lockOwner, e.hasNamedWriter = owner, true
+	}
 	h.changedEdit, e.isRedirected = e, change.writer != nil && h.shellCloseCount > 0
 	if !change.isAppend {
 		if !h.hasSeenVersion(isCoordinated) {

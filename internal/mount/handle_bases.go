@@ -238,7 +238,8 @@ func (h *fileHandle) recordOwnerClose(owner procfs.Process) {
 	if !owner.IsLockOwner() {
 		return
 	}
-	if e := n.edit; e != nil && h.changedEdit == e && !e.lockOwner.IsLockOwner() {
+	// If no change has named its process, as after only O_TRUNC, each closer may have made it. An outdated one takes precedence.
+	if e := n.edit; e != nil && h.changedEdit == e && !e.hasNamedWriter && !n.hasOutdatedOwner() {
 		e.lockOwner = owner
 	}
 	// The late close of an earlier version must undo neither a reload nor this mount's save by rename.
@@ -255,7 +256,13 @@ func (n *node) applyOwnerBase() {
 	if e.IsOnlyAppend() || hasRead || !n.Entry.IsStored() || n.trunk != nil {
 		return
 	}
-	if own := n.volume.bases.FindOwnerBase(n.GetPath(), e.lockOwner); own != (tree.Stamp{}) && own != n.Entry.Stamp {
+	if n.hasOutdatedOwner() {
 		e.MarkOutdated()
 	}
+}
+
+// hasOutdatedOwner reports whether the lock owner of the edit of n has seen another version than the stored one. It needs the mutex.
+func (n *node) hasOutdatedOwner() bool {
+	own := n.volume.bases.FindOwnerBase(n.GetPath(), n.edit.lockOwner)
+	return own != tree.Stamp{} && own != n.Entry.Stamp
 }

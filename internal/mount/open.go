@@ -180,7 +180,10 @@ func (f *fileSystem) addHandle(n *node, opener procfs.Process, flags uint32, has
 	hasUnreadWriter := slices.ContainsFunc(n.handles, func(other *fileHandle) bool {
 		return other.isWritable && other.isUnread && other.opener != opener
 	})
-	if (mayNeedBranch || hasUnreadWriter || n.hasEarlierHandle(opener) || n.volume.flockedIDs[n.Entry.FileID]) && f.supportsDirectIO() {
+	// Only a direct write names a hidden writer. The first close may be that of a child, which has no base.
+	hasHiddenWriter := h.isWritable && opener.IsHidden()
+	needsEachRequest := mayNeedBranch || hasUnreadWriter || hasHiddenWriter || n.hasEarlierHandle(opener)
+	if (needsEachRequest || n.volume.flockedIDs[n.Entry.FileID]) && f.supportsDirectIO() {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	f.bypassCacheForAppends(h, flags, out)

@@ -22,7 +22,6 @@ var exceptionTests = map[string]func(*testing.T, *fixture){
 	"KnownBugSpareLocks":      testKnownBugFullCacheDiskLimitsLocks,
 
 	"KnownBugMappedWriter":    testKnownBugOutdatedMappedWriteCountsForTheLockHolder,
-	"KnownBugHiddenFork":      testKnownBugHiddenEditorThatForksReplacesASave,
 	"KnownBugHiddenDeletion":  testKnownBugHiddenEditorThatDeletesFirstReplacesASave,
 	"KnownBugDivertedAppends": testKnownBugOverlappedTruncationDivertsAppends,
 	"KnownBugOpenBeforeLock":  testKnownBugOpenOfAnEmptyFileBeforeItsLockIsARead,

@@ -5,6 +5,8 @@ package mount
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -54,6 +56,34 @@ func testHiddenProcessSavesAfterReload(t *testing.T, f *fixture) {
 		f.first.requireScript(fmt.Sprintf("for i in 1 2 3 4 5; do sed -i 's/ draft/s/' %s && break; done", name))
 		require.ErrorIs(t, saveWithoutFork(method, f.first.getPath(name), "ours"), syscall.ESTALE, method)
 		f.RequireFile(name, []byte("theirs"))
+	}
+}
+
+// testHiddenEditorForksDuringSave lets a child close its copy of the editor's descriptor first.
+// See journal/bugs/mount-hidden-editor-forks.md.
+func testHiddenEditorForksDuringSave(t *testing.T, f *fixture) {
+	f.first = f.startIsolatedMount()
+	for _, save := range []struct{ name, writtenName, content string }{
+		{"in-place", "in-place", "written"}, {"renamed", "temporary", "moved"}, {"truncated", "truncated", ""},
+	} {
+		f.loadFile(save.name)
+		f.PutFile(save.name, []byte("their draft"))
+		// Another program of the editor's user advances their shared base.
+		f.first.requireScript(fmt.Sprintf("for i in 1 2 3 4 5; do sed -i 's/ draft/s/' %s && break; done", save.name))
+		file := f.first.openFile(save.writtenName, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+		writeText(t, file, save.content)
+		require.NoError(t, exec.Command("true").Run())
+		err := file.Close()
+		if save.writtenName != save.name {
+			require.NoError(t, err)
+			err = os.Rename(f.first.getPath(save.writtenName), f.first.getPath(save.name))
+		}
+		// A mere truncation is saved after the close has returned.
+		if save.content != "" {
+			require.ErrorIs(t, err, syscall.ESTALE, save.name)
+		}
+		waitUntil(t, func() bool { return slices.Contains(f.second.readConflictCopies(), save.content) })
+		f.RequireFile(save.name, []byte("theirs"))
 	}
 }
 

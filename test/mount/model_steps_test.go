@@ -425,7 +425,7 @@ func (m *model) renameFile(w *worker, path string) {
 	}
 	isSourceOutdated, isTargetOutdated := m.hasOutdatedBase(w, path), m.hasOutdatedBase(w, target)
 	moved := m.files[path]
-	if isTargetOutdated && (isSourceOutdated || moved.copiedVersion == moved.version) {
+	if isTargetOutdated && isSourceOutdated {
 		return
 	}
 	switch {
@@ -437,6 +437,9 @@ func (m *model) renameFile(w *worker, path string) {
 		}
 		m.recordRemoval(w, path)
 		m.files[target], w.bases[target] = moved, unknownVersion
+	case isTargetOutdated && moved.copiedVersion == moved.version && len(m.listConflictCopies()) == 0:
+		// The first refusal has made the copy, and the mount has not evicted the source since.
+		w.isRefusedPath[target] = true
 	case isTargetOutdated:
 		moved.copiedVersion = moved.version
 		m.requireContent(moved.content, m.takeConflictCopy(w, target), "conflict copy")

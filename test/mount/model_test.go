@@ -277,12 +277,19 @@ func (m *model) recordRemoval(w *worker, path string) {
 func (m *model) takeConflictCopy(w *worker, refusedPath string) string {
 	m.T.Helper()
 	w.isRefusedPath[refusedPath] = true
-	stored := m.readStoredFiles()
-	paths := slices.DeleteFunc(slices.Collect(maps.Keys(stored)), func(path string) bool { return !strings.Contains(path, ".conflict-") })
+	copies := m.listConflictCopies()
+	paths := slices.Collect(maps.Keys(copies))
 	require.Len(m.T, paths, 1, "conflict copies")
 	_, err := m.Delete(m.T.Context(), paths[0], client.DeleteOptions{})
 	require.NoError(m.T, err)
-	return stored[paths[0]]
+	return copies[paths[0]]
+}
+
+// listConflictCopies returns their contents by path.
+func (m *model) listConflictCopies() map[string]string {
+	stored := m.readStoredFiles()
+	maps.DeleteFunc(stored, func(path, _ string) bool { return !strings.Contains(path, ".conflict-") })
+	return stored
 }
 
 func (m *model) readStoredFiles() map[string]string {

@@ -4,7 +4,6 @@ package mount
 
 import (
 	"os"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,23 +39,6 @@ func testKnownBugHiddenEditorThatDeletesFirstReplacesASave(t *testing.T, f *fixt
 	require.Error(t, err)
 	require.Equal(t, "theirs", m.requireScript("cat file"))
 	require.NoError(t, saveWithoutFork("DeleteFirst", m.getPath("file"), "outdated"), fixedBugMessage)
-	f.RequireFile("file", []byte("outdated"))
-}
-
-// See journal/bugs/open-hidden-editor-forks.md.
-func testKnownBugHiddenEditorThatForksReplacesASave(t *testing.T, f *fixture) {
-	requireRoot(t)
-	m := f.startIsolatedMount()
-	f.PutFile("file", []byte("original"))
-	m.requireFile("file", "original")
-	// Another process of the editor's user saves the file.
-	m.requireScript("printf theirs >file")
-	temporary := m.openFile("temporary", os.O_WRONLY|os.O_CREATE)
-	writeText(t, temporary, "outdated")
-	// The child closes its copy of the descriptor first.
-	require.NoError(t, exec.Command("true").Run())
-	require.NoError(t, temporary.Close())
-	require.NoError(t, os.Rename(m.getPath("temporary"), m.getPath("file")), fixedBugMessage)
 	f.RequireFile("file", []byte("outdated"))
 }
 

@@ -37,6 +37,7 @@ func TestPrivilegedSetups(t *testing.T) {
 		"HiddenViewerAdvancesNoEditor": testHiddenViewerAdvancesNoEditor, "HiddenProcessSavesAfterReload": testHiddenProcessSavesAfterReload,
 		"HiddenProcessesSaveUnderLock": testHiddenProcessesSaveUnderLock, "OtherUserRenamesFailedSave": testOtherUserRenamesFailedSave,
 		"HiddenProcessClosesAfterRename": testHiddenProcessClosesAfterRename, "HiddenCopyOutAndBack": testHiddenCopyOutAndBack,
+		"HiddenEditorForksDuringSave":  testHiddenEditorForksDuringSave,
 		"CopyAndTruncateOtherUsersLog": testCopyAndTruncateOtherUsersLog,
 		"UntracedLongAppendCalls":      testUntracedLongAppendCalls, "CapabilitiesOfUnit": testCapabilitiesOfUnit,
 		"LocksOnFullCacheDisk": testLocksOnFullCacheDisk,
