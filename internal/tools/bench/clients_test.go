@@ -108,7 +108,7 @@ func TestClientsReportsMergeThroughJSON(t *testing.T) {
 		[]int64{lastWindow.GetCount("put"), lastWindow.GetCount(SeriesDirectSave), lastWindow.GetCount(SeriesHomeSave)})
 	require.Zero(t, lastWindow.Operations["put"].OperationsPerSecond, "the saves ended after the last phase")
 	require.EqualValues(t, 2, merged.ErrorCount)
-	require.Equal(t, map[string]int64{client.ErrUnavailable.Error(): 2}, preload.ErrorCounts)
+	require.Equal(t, map[string]int64{"in the 3 busiest allocations: " + client.ErrUnavailable.Error(): 2}, preload.ErrorCounts)
 	var text strings.Builder
 	require.NoError(t, merged.WriteText(&text))
 	require.Contains(t, text.String(), "| 2 | accept 5.00 |")
