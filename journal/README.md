@@ -127,6 +127,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [working-copies](working-copies.md) | `get -r` and `put -r` record what they transferred | Superseded in part by [working-copy-record.md](working-copy-record.md), for the location of the record |
 | [working-copy-record](working-copy-record.md) | A working copy contains its record, its intents and a trash | Current |
 | [s3-calls](s3-calls.md) | One S3 call is one write, from its arrival in the kernel | Current |
+| [merged-working-copies](merged-working-copies.md) | A copied record vouches only for later edits | Current |
+| [sdk-repetitions](sdk-repetitions.md) | One rule for an SDK's repetitions fails rolling restarts, so the handover stays | Current |
 | [gateways-ask-each-other](gateways-ask-each-other.md) | A gateway asks the others about a client's earlier requests | Current |
 | [mount](mount.md) | The mount, with its conflicts, range writes and locks | Current |
 | [mount-exact-names](mount-exact-names.md) | What an exact `stat` would cost on a mount | Current |

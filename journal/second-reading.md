@@ -92,7 +92,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A proxy's copy of a C++ SDK write, after a save from the same machine | [Two forked jobs send the same bytes](bugs/prompt-copy-of-cpp-attempt.md) | Sound since a real attempt. A delay until the second of the signature ends closed the case, but slowed plain pyarrow jobs that reuse a key 10 to 50 times |
 | A repetition after all gateways have stopped | [A save during the call equals one before it](bugs/repetition-of-lost-attempt.md) | **Fix left:** the last gateway could store its attempts on its disk, and a gateway's own question could make it [owe a handover](bugs/open-gaps-of-lost-attempts.md). Sound for an earlier release, and beyond 2 minutes, as a delayed write |
 | A repetition after a pruned deletion, or a rename of another's save | [None was tried](bugs/open-gaps-of-lost-attempts.md) | **Fix left** for both: the members could keep deletions for 2 minutes, and the gateway could follow renames through the log |
-| A merge into a copy that is younger than its edit | [A fresh copy has the same order of times](bugs/open-merge-into-younger-copy.md) | Sound, after a real attempt, which caused false conflicts in fresh copies |
+| A merge into a copy that is younger than its edit | [A fresh copy has the same order of times](bugs/merge-into-younger-copy.md) | Sound, after a real attempt, which caused false conflicts in fresh copies |
 | A merge without birth times or change times | [A fresh copy has the same order of times](bugs/merge-without-birth-times.md) | Sound for a younger or unrelated copy, after a partial fix. Sound for exfat-fuse, after a real attempt: with a foreign update as an arrival, edits in fresh copies were false conflicts |
 | `flock` on a directory | [Linux passes no such lock to FUSE](bugs/open-lock-of-a-directory.md) | Sound |
 | An unlocked mapped write counts for a lock's holder | [No request names the writer of a page](bugs/mount-mapped-write-has-another-writer.md) | Sound since an attempt by the model that gave this verdict. It refused the holder's own write beside an idle mapping |
@@ -122,7 +122,7 @@ These are the rows of the first two tables of [known issues](../README.md#known-
 | A false conflict after a one-way `rsync` | [Its markers equal those of a merge](bugs/merged-working-copies.md) | Sound, after four attempts. It is the cost of a fixed loss |
 | A false conflict after `rsync` without times | [Its database has the times of an arrival](bugs/copy-without-times-was-a-merge.md) | Sound, after a real attempt, which was reverted because it caused a silent loss. It is a regression, and the cost of a fixed loss |
 | A re-elected leader reports running nodes as down | [It counts heartbeats of its earlier term](bugs/open-reelected-leader-reports-nodes-down.md) | **Fix left.** An attempt removed the reports of 0 nodes up, but 2 of 29 failovers still missed one or two |
-| An edit in the second of its fetch, after `tar` | [Whole seconds lost an update](bugs/open-truncated-time-is-a-conflict.md) | Sound, after a real attempt, which missed a backup from the second of the fetch |
+| An edit in the second of its fetch, after `tar` | [Whole seconds lost an update](bugs/truncated-time-is-a-conflict.md) | Sound, after a real attempt, which missed a backup from the second of the fetch |
 | Concurrent moves give a name two types | [Conditions on paths covered only links](bugs/names-with-several-types.md) | **Fix left**, after a real attempt: directories need new conditions in the messages |
 | A successor gets a new file ID, or unequal inode numbers | [Two files](bugs/batch-duplicates-file-id.md) or [directories](bugs/mount-directories-share-inode.md) would share one | Sound for the file. Sound for the directory since an attempt: a marker that was stored at the collision helped in one order of lookups out of three |
 | The status names no file during its first search | [A search reads all files](bugs/status-search-timed-out.md) | Sound for the names. **Fix left** for the silence: a finding could say that the search runs |

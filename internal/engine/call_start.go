@@ -122,10 +122,15 @@ func (c Call) estimateVersionAt(ctx context.Context, id cluster.AllocationID, pa
 	}
 	// That version is the horizon, below which only the current file has kept its time.
 	read, err = c.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path, HasRange: true}})
-	if err == nil && read.Answer.File != nil && read.Answer.File.Time > query.Time {
-		version = min(version, read.Answer.File.Version-1)
+	switch {
+	case err != nil || read.Answer.File == nil:
+		// No query dates a pruned deletion. Its tombstone refuses each lower base version.
+		return 0, err
+	case read.Answer.File.Time > query.Time:
+		return min(version, read.Answer.File.Version-1), nil
+	default:
+		return version, nil
 	}
-	return version, err
 }
 
 // BeginUncertainWrite returns the handle for a write that may have begun before its start time, at any time between from and until.

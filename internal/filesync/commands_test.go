@@ -44,10 +44,11 @@ func TestCommandsKeepOtherChanges(t *testing.T) {
 		"merged-earlier-marker":      testMergeThatBringsAnEarlierMarkerIsAConflict,
 		"merged-deletion":            testMergeRestoresNoDeletedFile, "mirrored": testEditAfterAMirroringIsStored,
 		"merged-into-younger": testMergeIntoAYoungerCopyIsAConflict, "mirrored-into-younger": testEditAfterAMirroringIntoAYoungerCopyIsStored,
-		"late-record": testFreshCopyWithALateRecordIsNoMerge, "merged-earlier-edit": testKnownBugMergeMissesAnEditThatPrecedesTheYoungerCopy,
+		"fresh-copy": testFreshCopyStoresOnlyLaterEdits, "merged-earlier-edit": testEditThatPrecedesAYoungerCopyIsAConflict,
+		"renamed-copy": testRenamedWorkingCopyStoresEarlierEdits, "merged-then-chmod": testChmodAfterAMergeHidesNoConflict,
 		"repeated-preview": testDryRunShowsTheConflictOfARepetition,
 		"pruned-copy":      testListingOfAFileAndADirectoryReportsItsPruning, "preview": testDryRunRefusesALocalFile,
-		"one-way-copy": testKnownBugEditAfterAOneWayCopyIsAConflict, "merged-without-evidence": testKnownBugMergeWithoutEvidenceIsAnEdit,
+		"one-way-copy": testEditAfterAOneWayCopyIsAConflict, "merged-without-evidence": testKnownBugMergeWithoutEvidenceIsAnEdit,
 		"repeated-directory": testRepeatedUploadRestoresNoDeletedDirectory, "pending-directory": testRepeatedUploadStoresPendingDirectories,
 		"interrupted": testInterruptionEndsTheUploadOfOneFile,
 	} {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/filesync/plan"
 	"github.com/picoleta/ostraka/internal/filesync/record"
 )
@@ -116,9 +115,6 @@ func (f *treeFixture) mirrorTo(target *treeFixture, names ...string) {
 
 func testMergeThatDeletesAMarkerIsAConflict(f *treeFixture) {
 	copied := f.forkCopy()
-	if localfs.StatDirectory(copied.directory).BirthTime == 0 {
-		f.Skip("the filesystem has no birth times")
-	}
 	copied.writeFiles("edit", "scene")
 	f.mirrorTo(copied, ".ostraka/record.db")
 	require.Equal(f, 1, copied.transferTree(plan.Policy{IsUpload: true}, nil))
@@ -128,9 +124,6 @@ func testMergeThatDeletesAMarkerIsAConflict(f *treeFixture) {
 // createYoungerCopy returns a copy that lacks the fetch of forkCopy, but was created after it. beforeCopy gets the source of that copy.
 func (f *treeFixture) createYoungerCopy(beforeCopy func(*treeFixture)) *treeFixture {
 	outdated := f.forkCopy()
-	if localfs.StatDirectory(outdated.directory).BirthTime == 0 {
-		f.Skip("the filesystem has no birth times")
-	}
 	beforeCopy(outdated)
 	younger := outdated.copyTo(f.TempDir())
 	f.waitForNextFileTime()
@@ -154,30 +147,46 @@ func testEditAfterAMirroringIntoAYoungerCopyIsStored(f *treeFixture) {
 	f.requireStored("scene", "edit")
 }
 
-// rsync creates the directories first, and may copy the record long after the files.
-func testFreshCopyWithALateRecordIsNoMerge(f *treeFixture) {
+// The unstored edit has the times of testEditThatPrecedesAYoungerCopyIsAConflict.
+func testFreshCopyStoresOnlyLaterEdits(f *treeFixture) {
+	f.storeFiles("original", "earlier", "later")
+	f.transferTree(plan.Policy{}, nil)
+	f.writeFiles("edit", "earlier")
+	f.waitForNextFileTime()
+	fresh := f.copyTo(f.TempDir())
+	fresh.writeFiles("edit", "later")
+	require.Equal(f, 1, fresh.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("earlier", "original")
+	f.requireStored("later", "edit")
+}
+
+func testRenamedWorkingCopyStoresEarlierEdits(f *treeFixture) {
 	f.forkCopy()
 	f.writeFiles("edit", "scene")
-	f.waitForNextFileTime()
-	fresh := &treeFixture{f.T, f.allocation, f.TempDir()}
-	require.NoError(f, os.Mkdir(filepath.Join(fresh.directory, record.DirectoryName), 0o755))
-	for _, name := range []string{"scene", record.DirectoryName} {
-		f.waitForNextFileTime()
-		require.NoError(f, exec.Command("cp", "-a", filepath.Join(f.directory, name), fresh.directory).Run())
-	}
-	require.Zero(f, fresh.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.putOtherFile()
+	renamed := &treeFixture{f.T, f.allocation, filepath.Join(f.TempDir(), "renamed")}
+	require.NoError(f, os.Rename(f.directory, renamed.directory))
+	require.Zero(f, renamed.transferTree(plan.Policy{IsUpload: true}, nil))
 	f.requireStored("scene", "edit")
 }
 
-// The times are in the same order as in testFreshCopyWithALateRecordIsNoMerge.
-func testKnownBugMergeMissesAnEditThatPrecedesTheYoungerCopy(f *treeFixture) {
+func testChmodAfterAMergeHidesNoConflict(f *treeFixture) {
+	copied := f.forkCopy()
+	copied.writeFiles("edit", "scene")
+	f.mirrorTo(copied, ".ostraka/record.db")
+	require.NoError(f, os.Chmod(filepath.Join(copied.directory, "scene"), 0o640))
+	require.Equal(f, 1, copied.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "colleague's")
+}
+
+func testEditThatPrecedesAYoungerCopyIsAConflict(f *treeFixture) {
 	younger := f.createYoungerCopy(func(outdated *treeFixture) {
 		outdated.writeFiles("edit", "scene")
 		f.waitForNextFileTime()
 	})
 	f.mirrorTo(younger, ".ostraka/record.db")
-	require.Zero(f, younger.transferTree(plan.Policy{IsUpload: true}, nil), "the bug is fixed: remove the known issue")
-	f.requireStored("scene", "edit")
+	require.Equal(f, 1, younger.transferTree(plan.Policy{IsUpload: true}, nil))
+	f.requireStored("scene", "colleague's")
 }
 
 func testMergeThatBringsAnEarlierMarkerIsAConflict(f *treeFixture) {
@@ -224,10 +233,11 @@ func (f *treeFixture) putOtherFile() {
 	require.NoError(f, err)
 }
 
-func testKnownBugEditAfterAOneWayCopyIsAConflict(f *treeFixture) {
+// The files and markers are those of testEditAfterTheFetchOfAMergedCopyIsAConflict.
+func testEditAfterAOneWayCopyIsAConflict(f *treeFixture) {
 	copied := f.copyTo(f.forkCopy().directory)
 	copied.writeFiles("edit", "scene")
-	require.Equal(f, 1, copied.transferTree(plan.Policy{IsUpload: true}, nil), "the bug is fixed: remove the known issue")
+	require.Equal(f, 1, copied.transferTree(plan.Policy{IsUpload: true}, nil))
 	f.requireStored("scene", "colleague's")
 }
 

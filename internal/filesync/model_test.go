@@ -165,6 +165,12 @@ func (m *model) restoreBackup(index int) {
 	case kind == "restore all":
 		require.NoError(m, os.RemoveAll(tree.path))
 		m.copies[index] = m.cloneTree(backup, tree.path, keepsTimes)
+		for name, content := range m.readLocal(backup) {
+			// An edit that precedes the copying of the record may have come from another copy.
+			if content != "" && content != backup.synced[name] {
+				m.copies[index].isUncertain[name] = true
+			}
+		}
 		m.runCommand(index, command{Policy: plan.Policy{IsUpload: m.random.IntN(2) == 0, Delete: true}})
 	case kind == "swap":
 		temporary := m.makePath()

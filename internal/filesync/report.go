@@ -33,7 +33,7 @@ func describeConflict(file *plan.File) string {
 	case file.Doubt == plan.Interrupted:
 		return "its last transfer was interrupted, so there is no record of which side changed"
 	case file.Doubt == plan.Merged:
-		return "two copies of the working copy were merged, so its change may be based on an earlier version"
+		return "the working copy was copied or merged with another, so its change may be based on an earlier version"
 	case file.Doubt != plan.NoDoubt && file.Local == nil:
 		return "it is absent locally, but its directory may be a backup that never had it"
 	case file.Doubt == plan.EarlierContent:

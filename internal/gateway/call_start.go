@@ -110,7 +110,7 @@ func (c *openCalls) endAttempt(r *request, hasFailed bool) {
 // backdateRepetition makes r begin with the earliest attempt that any gateway remembers.
 func (h *handler) backdateRepetition(r *request) error {
 	call := r.getHandle().BeginCall()
-	servingIDs, askedAt := h.crashes.listServingIDs(), time.Now()
+	expectedIDs, askedAt := h.crashes.listExpectedIDs(), time.Now()
 	answers := call.FetchClientWrites(r.ctx, r.getCallID())
 	h.crashes.recordRestarts(askedAt, answers)
 	// A gateway that no longer answers may have handed the attempt over since beginAttempt.
@@ -123,7 +123,7 @@ func (h *handler) backdateRepetition(r *request) error {
 		r.callStart = merge(callStart{attempt.StartTime, attempt.IsFirstAttempt}, r.callStart)
 	}
 	r.isFirstAttemptLost = !r.callStart.isFirstAttempt && h.gatewayLosses.mayHaveLostAttempt(r.callStart.time, answers)
-	r.isAfterCrash = !r.callStart.isFirstAttempt && h.crashes.hasCrashEvidence(servingIDs, answers)
+	r.isAfterCrash = !r.callStart.isFirstAttempt && h.crashes.hasCrashEvidence(expectedIDs, answers)
 	if !r.callStart.time.Before(r.startTime) {
 		return nil
 	}

@@ -3,8 +3,6 @@ package gateway
 import (
 	"context"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -16,12 +14,10 @@ import (
 
 // A gateway that stops in order hands its failed attempts to the others. One that ends without that has crashed, and a repetition
 // without a known first attempt then replaces no recent change at all. That fails a client that rewrites its own files,
-// so a crash needs evidence: a gateway of an earlier release, or one that was never heard, gives none.
+// so a crash needs evidence: the silence of a gateway that has asked or answered since its last handover.
+// journal/sdk-repetitions.md has the cost of simpler rules.
 
 const (
-	// runningMarkerName is a file in the data directory that only an orderly stop removes.
-	runningMarkerName     = "running"
-	markerRefreshInterval = 5 * time.Second
 	// handoverTimeout lets the connection to a gateway that has just started be established. A peer that is gone delays the exit that long.
 	handoverTimeout       = 2 * time.Second
 	handoverRetryInterval = 50 * time.Millisecond
@@ -35,8 +31,9 @@ type crashDetector struct {
 	servingIDs []cluster.GatewayID
 	// answerTimes has the time at which each of servingIDs was added.
 	answerTimes map[cluster.GatewayID]time.Time
-	// askingIDs are the gateways that have asked this one since their last handover, and so may expect its own.
-	askingIDs []cluster.GatewayID
+	// contactTimes has the time of the last question of each gateway since its last handover.
+	// It covers a process that ends before it has answered a poll.
+	contactTimes map[cluster.GatewayID]time.Time
 	// handoverCount invalidates the answers to polls that a handover has overlapped.
 	handoverCount int
 	lastCrashTime time.Time
@@ -49,39 +46,65 @@ func (d *crashDetector) listServingIDs() []cluster.GatewayID {
 	return slices.Clone(d.servingIDs)
 }
 
-func (d *crashDetector) answerGateway(id cluster.GatewayID) (isStopping, hasSeenCrash bool) {
+// listExpectedIDs returns the gateways whose silence is evidence of a crash. One can occur twice.
+func (d *crashDetector) listExpectedIDs() []cluster.GatewayID {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !slices.Contains(d.askingIDs, id) {
-		d.askingIDs = append(d.askingIDs, id)
+	ids := slices.Clone(d.servingIDs)
+	for id, contactTime := range d.contactTimes {
+		if time.Since(contactTime) < maxRepetitionDelay {
+			ids = append(ids, id)
+		}
 	}
+	return ids
+}
+
+func (d *crashDetector) recordContact(id cluster.GatewayID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.contactTimes == nil {
+		d.contactTimes = map[cluster.GatewayID]time.Time{}
+	}
+	d.contactTimes[id] = time.Now()
+}
+
+func (d *crashDetector) answerGateway(id cluster.GatewayID) (isStopping, hasSeenCrash bool) {
+	d.recordContact(id)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	return d.isStopping, time.Since(d.lastCrashTime) < maxRepetitionDelay
 }
 
+// isKnownToRun reports whether id may expect the handover of this gateway.
 func (d *crashDetector) isKnownToRun(id cluster.GatewayID) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Contains(d.servingIDs, id) || slices.Contains(d.askingIDs, id)
+	return slices.Contains(d.servingIDs, id) || !d.contactTimes[id].IsZero()
 }
 
 // forgetGateway needs d.mutex.
 func (d *crashDetector) forgetGateway(id cluster.GatewayID) {
-	isEqual := func(other cluster.GatewayID) bool { return other == id }
-	d.servingIDs, d.askingIDs = slices.DeleteFunc(d.servingIDs, isEqual), slices.DeleteFunc(d.askingIDs, isEqual)
+	d.servingIDs = slices.DeleteFunc(d.servingIDs, func(other cluster.GatewayID) bool { return other == id })
+	delete(d.contactTimes, id)
 }
 
-// hasCrashEvidence takes servingIDs from before the question, because a gateway that has started meanwhile was not asked.
-func (d *crashDetector) hasCrashEvidence(servingIDs []cluster.GatewayID, answers []engine.RemoteClientWrite) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, id := range d.servingIDs {
+// hasCrashEvidence takes expectedIDs from before the question, because a gateway that has started meanwhile was not asked.
+func (d *crashDetector) hasCrashEvidence(expectedIDs []cluster.GatewayID, answers []engine.RemoteClientWrite) bool {
+	for _, id := range d.listExpectedIDs() {
 		hasAnswered := slices.ContainsFunc(answers, func(answer engine.RemoteClientWrite) bool { return answer.Gateway == id })
-		if !hasAnswered && slices.Contains(servingIDs, id) {
+		if !hasAnswered && slices.Contains(expectedIDs, id) {
 			return true
 		}
 	}
-	return time.Since(d.lastCrashTime) < maxRepetitionDelay ||
+	return d.getCrashAge() < maxRepetitionDelay ||
 		slices.ContainsFunc(answers, func(answer engine.RemoteClientWrite) bool { return answer.HasSeenCrash })
+}
+
+// getCrashAge returns maxRepetitionDelay without a recent crash.
+func (d *crashDetector) getCrashAge() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return min(time.Since(d.lastCrashTime), maxRepetitionDelay)
 }
 
 func (d *crashDetector) recordCrash(crashTime time.Time) {
@@ -159,25 +182,6 @@ func (h *handler) pollPeers(ctx context.Context) {
 	}
 }
 
-// createRunningMarker must precede all requests. It counts an existing marker as a crash of the previous process.
-// Its modification time, which is refreshed until ctx ends, dates that crash.
-// It does not sync, because a busy disk would prolong each restart.
-func (h *handler) createRunningMarker(ctx context.Context, dataDirectory string) (removeMarker func()) {
-	path := filepath.Join(dataDirectory, runningMarkerName)
-	if info, err := os.Stat(path); err == nil {
-		h.crashes.lastCrashTime = time.Now().Add(-max(0, time.Since(info.ModTime())-markerRefreshInterval))
-	}
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
-		h.logger.Warn("cannot create the marker by which the next start detects a crash", "path", path, "error", err)
-	}
-	go func() {
-		for wait.Sleep(ctx, markerRefreshInterval) {
-			_ = os.Chtimes(path, time.Time{}, time.Now()) // The peers detect a crash without the marker too.
-		}
-	}()
-	return func() { _ = os.Remove(path) } // A remaining marker only causes refusals.
-}
-
 func (h *handler) newClientWriteMemory() engine.ClientWriteMemory {
 	return engine.ClientWriteMemory{
 		FindWrite: func(sender cluster.GatewayID, id cluster.UniqueID) engine.ClientWrite {
@@ -186,19 +190,19 @@ func (h *handler) newClientWriteMemory() engine.ClientWriteMemory {
 			return write
 		},
 		AcceptHandover: func(sender cluster.GatewayID, attempts []engine.FailedAttempt, crashAge time.Duration) {
-			h.openCalls.addFailedAttempts(attempts)
+			h.openCalls.addFailedAttempts(attempts, time.Now())
 			h.crashes.recordCrash(time.Now().Add(-crashAge))
 			h.crashes.recordHandover(sender)
 		},
 	}
 }
 
-// handOverAttempts must follow the last S3 request.
+// handOverAttempts must follow the last S3 request and the last poll. A later question would make the peers expect another handover.
 func (h *handler) handOverAttempts(ctx context.Context) {
 	h.crashes.mutex.Lock()
 	h.crashes.isStopping = true
-	crashAge := min(time.Since(h.crashes.lastCrashTime), maxRepetitionDelay)
 	h.crashes.mutex.Unlock()
+	crashAge := h.crashes.getCrashAge()
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	var handovers sync.WaitGroup
@@ -243,14 +247,13 @@ func (c *openCalls) listFailedAttempts() (attempts []engine.FailedAttempt) {
 
 // addFailedAttempts counts none as a first attempt. Each start is late by the unbounded delay of the handover,
 // so the rules for an unknown first attempt must apply in addition.
-func (c *openCalls) addFailedAttempts(attempts []engine.FailedAttempt) {
-	now := time.Now()
+func (c *openCalls) addFailedAttempts(attempts []engine.FailedAttempt, sentAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, attempt := range attempts {
 		call, _ := c.handedOver.findValue(attempt.ID)
-		call.start = mergeCallStarts(call.start, callStart{time: now.Add(-attempt.Age)})
-		if failureTime := now.Add(-attempt.FailureAge); failureTime.After(call.failureTime) {
+		call.start = mergeCallStarts(call.start, callStart{time: sentAt.Add(-attempt.Age)})
+		if failureTime := sentAt.Add(-attempt.FailureAge); failureTime.After(call.failureTime) {
 			call.failureTime = failureTime
 		}
 		c.handedOver.setValue(attempt.ID, call, minEndedCallCount)

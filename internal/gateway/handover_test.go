@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,15 +35,16 @@ func TestCrashNeedsEvidence(t *testing.T) {
 			var d crashDetector
 			test.prepare(&d)
 			poll(&d, down, answer)
-			require.False(t, d.hasCrashEvidence(d.listServingIDs(), []engine.RemoteClientWrite{*answer}), "down in the map, but answering")
+			require.False(t, d.hasCrashEvidence(d.listExpectedIDs(), []engine.RemoteClientWrite{*answer}), "down in the map, but answering")
 			require.False(t, d.hasCrashEvidence(nil, nil), "first heard after the question")
-			require.Equal(t, test.isCrashExpected, d.hasCrashEvidence(d.listServingIDs(), nil), "silent")
+			require.Equal(t, test.isCrashExpected, d.hasCrashEvidence(d.listExpectedIDs(), nil), "silent")
 			poll(&d, down, nil)
 			_, hasSeenCrash := d.answerGateway(2)
+			d.recordHandover(2)
 			require.Equal(t, test.isCrashExpected, hasSeenCrash, "down")
 			require.Equal(t, test.isCrashExpected, d.hasCrashEvidence(nil, nil), "down")
 			d.lastCrashTime = d.lastCrashTime.Add(-maxRepetitionDelay)
-			require.False(t, d.hasCrashEvidence(d.listServingIDs(), nil), "down for maxRepetitionDelay")
+			require.False(t, d.hasCrashEvidence(d.listExpectedIDs(), nil), "down for maxRepetitionDelay")
 		})
 	}
 	answer.HasSeenCrash = true
@@ -57,7 +56,7 @@ func TestRecentAttemptsAreHandedOn(t *testing.T) {
 	id := cluster.UniqueID{Sequence: 1}
 	calls.addFailedAttempts([]engine.FailedAttempt{
 		{ID: id, Age: time.Hour}, {ID: id}, {ID: cluster.UniqueID{Sequence: 2}, Age: time.Hour, FailureAge: maxRepetitionDelay},
-	})
+	}, time.Now())
 	require.False(t, calls.findStart(id).isFirstAttempt, "a start that may be late must not disable the rules for a lost attempt")
 	attempts := calls.listFailedAttempts()
 	require.Len(t, attempts, 1)
@@ -69,43 +68,6 @@ func TestLongAttemptIsHandedOver(t *testing.T) {
 	var calls openCalls
 	calls.endAttempt(&request{callStart: callStart{time.Now().Add(-time.Hour), true}}, true)
 	require.Len(t, calls.listFailedAttempts(), 1)
-}
-
-func TestRunningMarkerDatesACrash(t *testing.T) {
-	directory := t.TempDir()
-	startProcess := func() (hasSeenCrash bool, removeMarker func()) {
-		h := new(handler)
-		removeMarker = h.createRunningMarker(t.Context(), directory)
-		return h.crashes.hasCrashEvidence(nil, nil), removeMarker
-	}
-	hasSeenCrash, removeMarker := startProcess()
-	require.False(t, hasSeenCrash, "first start")
-	removeMarker()
-	hasSeenCrash, _ = startProcess()
-	require.False(t, hasSeenCrash, "start after an orderly stop")
-	hasSeenCrash, _ = startProcess()
-	require.True(t, hasSeenCrash, "start after a recent crash")
-
-	directory = t.TempDir()
-	path := filepath.Join(directory, runningMarkerName)
-	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-maxRepetitionDelay-markerRefreshInterval-time.Second)))
-	hasSeenCrash, _ = startProcess()
-	require.False(t, hasSeenCrash, "start after an old crash")
-	hasSeenCrash, _ = startProcess()
-	require.True(t, hasSeenCrash, "start after a further crash")
-}
-
-func TestRefreshedMarkerDatesACrashAfterALongUptime(t *testing.T) {
-	directory := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		new(handler).createRunningMarker(t.Context(), directory)
-		time.Sleep(2 * maxRepetitionDelay)
-		synctest.Wait()
-		info, err := os.Stat(filepath.Join(directory, runningMarkerName))
-		require.NoError(t, err)
-		require.WithinDuration(t, time.Now(), info.ModTime(), markerRefreshInterval)
-	})
 }
 
 func TestRestartWithoutHandoverIsACrash(t *testing.T) {
@@ -120,7 +82,7 @@ func TestRestartWithoutHandoverIsACrash(t *testing.T) {
 			d.recordHandover(1)
 		}
 		d.recordRestarts(d.answerTimes[1].Add(2*time.Second), answers)
-		require.Equal(t, test.isCrashExpected, d.hasCrashEvidence(d.listServingIDs(), answers), "%+v", test)
+		require.Equal(t, test.isCrashExpected, d.hasCrashEvidence(d.listExpectedIDs(), answers), "%+v", test)
 	}
 }
 
@@ -134,12 +96,28 @@ func TestHandoverIncludesARecentCrash(t *testing.T) {
 	require.True(t, h.crashes.hasCrashEvidence(nil, nil))
 }
 
-func TestKnownBugCrashBeforeTheFirstPollLeavesNoEvidence(t *testing.T) {
+func TestCrashBeforeTheFirstPollIsEvident(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d crashDetector
+		d.answerGateway(1)
+		d.pollGateways([]cluster.Gateway{{ID: 1}}, func(*cluster.Gateway) *engine.RemoteClientWrite { return nil })
+		require.True(t, d.hasCrashEvidence(d.listExpectedIDs(), nil), "silent")
+		require.False(t, d.hasCrashEvidence(d.listExpectedIDs(), []engine.RemoteClientWrite{{Gateway: 1}}), "a late connection")
+		time.Sleep(maxRepetitionDelay)
+		require.False(t, d.hasCrashEvidence(d.listExpectedIDs(), nil), "silent for maxRepetitionDelay")
+		d.answerGateway(1)
+		d.recordHandover(1)
+		require.False(t, d.hasCrashEvidence(d.listExpectedIDs(), nil), "silent after a handover")
+	})
+}
+
+func TestKnownBugCrashOfAnUnheardGatewayLeavesNoEvidence(t *testing.T) {
 	var d crashDetector
-	d.answerGateway(1)
-	d.pollGateways([]cluster.Gateway{{ID: 1}}, func(*cluster.Gateway) *engine.RemoteClientWrite { return nil })
-	require.False(t, d.hasCrashEvidence(d.listServingIDs(), nil), "the bug no longer shows")
-	t.Skip("known bug: a gateway that crashes before a peer has polled it, and stays down, leaves no evidence")
+	for _, isUp := range []bool{true, false} {
+		d.pollGateways([]cluster.Gateway{{ID: 1, Up: isUp}}, func(*cluster.Gateway) *engine.RemoteClientWrite { return nil })
+	}
+	require.False(t, d.hasCrashEvidence(d.listExpectedIDs(), nil), "the bug no longer shows")
+	t.Skip("known bug: a gateway that is cut off from its peers from its start to its end, and stays down, leaves no evidence")
 }
 
 func TestKnownBugRemovalOfARunningGatewayCountsAsACrash(t *testing.T) {
@@ -158,13 +136,13 @@ func TestLargeHandoverEvictsNoLocalAttempt(t *testing.T) {
 	for index := range attempts {
 		attempts[index].ID.Sequence = local.getCallID().Sequence + 1 + uint64(index)
 	}
-	calls.addFailedAttempts(attempts)
+	calls.addFailedAttempts(attempts, time.Now())
 	require.Equal(t, local.callStart, calls.findStart(local.getCallID()))
 
 	attempts = calls.listFailedAttempts()
 	require.Equal(t, 2*minEndedCallCount, len(attempts))
 	var receiver openCalls
-	receiver.addFailedAttempts(attempts)
+	receiver.addFailedAttempts(attempts, time.Now())
 	require.NotZero(t, receiver.findStart(local.getCallID()), "the next handover must retain the local attempt too")
 }
 
@@ -173,7 +151,7 @@ func TestOnlyAFirstAttemptReplacesAHandedOverStart(t *testing.T) {
 		var calls openCalls
 		local := &request{attempt: attempt, callStart: callStart{time.Now(), attempt == 1}}
 		startTime := local.callStart.time
-		calls.addFailedAttempts([]engine.FailedAttempt{{ID: local.getCallID(), Age: time.Hour}})
+		calls.addFailedAttempts([]engine.FailedAttempt{{ID: local.getCallID(), Age: time.Hour}}, time.Now())
 		calls.endAttempt(local, true)
 		require.Equal(t, attempt == 1, calls.findStart(local.getCallID()).time.Equal(startTime), "attempt %d", attempt)
 	}
@@ -193,7 +171,7 @@ func TestHandoverKeepsTheStartOfAnExpiredLocalAttempt(t *testing.T) {
 	var calls openCalls
 	id, startTime := cluster.UniqueID{Sequence: 1}, time.Now().Add(-time.Hour)
 	calls.failed.setValue(id, failedCall{start: callStart{startTime, true}, failureTime: startTime}, minEndedCallCount)
-	calls.addFailedAttempts([]engine.FailedAttempt{{ID: id}})
+	calls.addFailedAttempts([]engine.FailedAttempt{{ID: id}}, time.Now())
 	attempts := calls.listFailedAttempts()
 	require.Len(t, attempts, 1)
 	require.GreaterOrEqual(t, attempts[0].Age, time.Hour)

@@ -71,7 +71,7 @@ func TestS3(t *testing.T) {
 		{"lost-attempt", testRepetitionOfALostAttemptReplacesNoSave}, {"late-copy", testLateCopyOfCppDeletesNoLaterSave},
 		{"crashed-gateway", testRepetitionAfterACrashReplacesNoChangeOfItsAccessKey},
 		{"own-file-after-crash", testKnownBugRepetitionAfterACrashRefusesItsOwnFile},
-		{"pruned-deletion-after-crash", testKnownBugRepetitionAfterACrashUndoesAPrunedDeletion},
+		{"pruned-deletion-after-crash", testRepetitionAfterACrashUndoesNoPrunedDeletion},
 		{"sequential-save-in-pause", testKnownBugPausedGatewayRefusesASequentialSave},
 		{"paused-frame", testFrameAtAPausedGatewayBeginsWithItsConnection},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -157,11 +159,10 @@ func hasStatus(err error, status int) bool {
 	return errors.As(err, &response) && response.HTTPStatusCode() == status
 }
 
-// restartAllGateways ends the evidence of earlier crashes.
-func (f *fixture) restartAllGateways() {
-	f.stopGateway("gateway-0")
-	f.stopGateway("gateway-1")
-	f.cluster.Start("gateway-0", "gateway-1")
+// resetGateway is stopGateway for a gateway whose next process must have no evidence of earlier crashes.
+func (f *fixture) resetGateway(name string) {
+	f.stopGateway(name)
+	require.NoError(f, os.Remove(filepath.Join(f.cluster.GetProcess(name).DataDirectory, "handover.json")))
 }
 
 // waitForPeerConnection returns when the second gateway has asked the first, which then retries its handover.
@@ -225,13 +226,13 @@ func TestRepetitionAfterOrderlyRestarts(t *testing.T) {
 				"evidence of a crash without a fault at clusterAge=%v", clusterAge)
 		}
 		stopTime := time.Now()
-		f.stopGateway("gateway-0")
+		f.resetGateway("gateway-0")
 		stopDuration := time.Since(stopTime)
 		if !hadCrashEvidence && stopDuration < handoverTimeout {
 			break
 		}
 		t.Logf("discarding setup %d: hadCrashEvidence=%t, stopDuration=%v, clusterAge=%v", setupIndex, hadCrashEvidence, stopDuration, clusterAge)
-		f.stopGateway("gateway-1")
+		f.resetGateway("gateway-1")
 		cluster.Start("gateway-0", "gateway-1")
 	}
 	f.withSecondGateway().requireProtectedChanges(http.StatusConflict, "OperationAborted")
@@ -250,16 +251,16 @@ func TestRepetitionAfterOrderlyRestarts(t *testing.T) {
 func TestEachEvidenceOfACrashSuffices(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
-	f.stopGateway("gateway-0")
+	f.resetGateway("gateway-0")
 	f.cluster.Kill("gateway-1")
 	f.cluster.Start("gateway-1")
 	require.Eventually(t, f.isOwnFileRefused, clustertest.ConvergenceTimeout, 50*time.Millisecond, "the marker was ignored")
 
 	// The peer's poll is not observable, so the uptime before the crash grows until that has happened.
 	for uptime := 2 * time.Second; ; uptime *= 2 {
-		f.stopGateway("gateway-1")
+		f.resetGateway("gateway-1")
 		f.cluster.Start("gateway-0")
-		f.stopGateway("gateway-0")
+		f.resetGateway("gateway-0")
 		f.cluster.Start("gateway-0", "gateway-1")
 		time.Sleep(uptime)
 		f.cluster.Kill("gateway-0")
@@ -270,27 +271,52 @@ func TestEachEvidenceOfACrashSuffices(t *testing.T) {
 	}
 }
 
-// With the retention 0, the members cannot tell a deleted key from one that has never existed.
-func testKnownBugRepetitionAfterACrashUndoesAPrunedDeletion(f *fixture) {
+// With the retention 0, only a tombstone tells a deleted key from one that has never existed.
+func testRepetitionAfterACrashUndoesNoPrunedDeletion(f *fixture) {
 	f.cluster.MustRun("allocation", "set", *f.bucket, "--retention", "0s", "--force")
-	f.crashFirstGateway()
 	f.mustPut("file", makeData(1))
+	allocation := f.cluster.NewClient().Allocation(*f.bucket)
+	stored, err := allocation.Stat(f.ctx, "file")
+	require.NoError(f, err)
 	require.NoError(f, f.deleteKey("file"))
 	require.Eventually(f, func() bool {
-		_, err := f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
-		return err == nil
-	}, clustertest.ConvergenceTimeout, 500*time.Millisecond, "the bug no longer shows")
-	f.Skip("known bug: after a crash, a repetition undoes a recent deletion that has been pruned")
+		_, err := allocation.AtVersion(stored.Version).Stat(f.ctx, "file")
+		return errors.Is(err, client.ErrVersionPruned)
+	}, clustertest.ConvergenceTimeout, 100*time.Millisecond, "the deleted file was not pruned")
+	f.crashFirstGateway()
+	_, err = f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+	f.requireAbsent("file")
+	f.asAttempt(2).mustPut("new", makeData(2))
 }
 
-// The last gateway to stop has no peer for its attempts. A client that has saved the key before its call sends the same requests.
-func TestKnownBugRepetitionAfterAllGatewaysStoppedReplacesASave(t *testing.T) {
+// The gateway with the first attempts stops last, so no peer receives them.
+func TestRepetitionAfterAllGatewaysStoppedReplacesNoChange(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Gateways: 2, Controllers: 1}), "film")
 	f.changeKeysAfterRefusedAttempts()
-	f.restartAllGateways()
-	f.asAttempt(2).mustPut("saved", makeData(2))
-	t.Skip("known bug: the repetition replaces a save with the same access key that has overlapped its lost first attempt")
+	f.stopGateway("gateway-1")
+	f.stopGateway("gateway-0")
+	f.cluster.Start("gateway-0", "gateway-1")
+	f.waitForPeerConnection()
+	for _, key := range []string{"saved", "deleted"} {
+		_, err := f.asAttempt(2).put(key, makeData(2), s3.PutObjectInput{})
+		// A stalled gateway resembles a crashed one, which gives 500.
+		require.True(t, hasStatus(err, http.StatusConflict) || hasStatus(err, http.StatusInternalServerError), "key %q: %v", key, err)
+	}
+	f.requireContent("saved", makeData(3))
+	f.requireAbsent("deleted")
+	t.Run("colleagues-file", func(t *testing.T) {
+		testKnownBugRepetitionAfterARestartRefusesAColleaguesFile(newFixture(t, f.cluster, "other"))
+	})
+}
+
+// The first attempt has reached no gateway, as after a proxy's 502 in a rolling restart. No write overlaps the call.
+func testKnownBugRepetitionAfterARestartRefusesAColleaguesFile(f *fixture) {
+	f.withNewKey().mustPut("file", makeData(1))
+	_, err := f.asAttempt(2).put("file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+	f.Skip("known bug: after an orderly restart, a repetition without a known first attempt cannot replace another access key's recent file")
 }
 
 // The start of a gateway counts as a loss of its attempts, as a stop does.

@@ -133,13 +133,9 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.
 	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	s3Handler := newHandler(store, config, measured)
-	removeRunningMarker := s3Handler.createRunningMarker(forwardContext, config.DataDirectory)
+	s3Handler.succeedPredecessor(forwardContext, config.DataDirectory)
 	group.Go(func() error {
 		return store.ServeForwardedWrites(forwardContext, forwardListener, s3Handler.newClientWriteMemory())
-	})
-	group.Go(func() error {
-		s3Handler.pollPeers(ctx)
-		return nil
 	})
 	group.Go(func() error {
 		s3Handler.gatewayLosses.pollGateways(ctx)
@@ -155,8 +151,13 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	})
 	group.Go(func() error {
 		defer stopForwarding()
-		defer removeRunningMarker()
+		defer s3Handler.storeHandover(config.DataDirectory)
 		defer s3Handler.handOverAttempts(forwardContext)
+		pollContext, stopPolls := context.WithCancel(ctx)
+		var polls sync.WaitGroup
+		defer polls.Wait()
+		defer stopPolls()
+		polls.Go(func() { s3Handler.pollPeers(pollContext) })
 		// Until the gateway is ready, a refused connection sends S3 clients to another one.
 		controlClient.PrefetchAll(ctx)
 		return serveS3(ctx, config, s3Handler)

@@ -455,12 +455,12 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [Exceptions that fixes added to the promises](../promise-review.md#exceptions)
 - Open: [An append starves behind a mount's range saves](open-append-starves-behind-range-saves.md)
 - Open: [One save at an idle gateway blocks the stores of four full members](open-idle-save-blocks-full-members.md)
-- Open: [After a copy by tar, an edit in the second of its fetch is a conflict](open-truncated-time-is-a-conflict.md)
+- By design: [After a copy by tar, an edit in the second of its fetch is a conflict](truncated-time-is-a-conflict.md)
 - Open: [Deletions beside four full members have an unknown outcome](open-deletion-beside-full-members-is-unknown.md)
 - [The first detection of merged working copies missed four merges](merged-working-copy-gaps.md)
 - [The marker of a working copy failed backups and other accounts' commands](marker-refused-backups.md)
 - [`put -r --dry-run` hid the conflict of a repeated creation](dry-run-hid-conflict-of-repetition.md)
-- [A merge into a younger copy of a working copy is not detected](open-merge-into-younger-copy.md)
+- [A merge into a younger copy of a working copy is not detected](merge-into-younger-copy.md)
 - [A save under a lock got a conflict after a loss of the quorum](locked-save-conflicts-after-quorum-loss.md)
 - [A lock after `fchmod` of a new file truncated it](lock-after-fchmod-truncated-new-file.md)
 - Partly open: [An unlink of a raced creation deleted nothing](unlink-of-raced-creation-deleted-nothing.md)
@@ -472,14 +472,14 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Partly open: [`put -r` and `restore --dry-run` took a lost file for an intact one](commands-on-lost-files.md)
 - [A lock that waited during a conflict read the conflict copy](waiting-lock-reads-conflict-copy.md)
 - Open: [`flock FILE COMMAND` fails after the previous holder's conflict](open-waiter-refused-after-conflict.md)
-- Partly open: [A merge into a working copy on a mount replaced a colleague's save](merge-without-birth-times.md)
+- [A merge into a working copy on a mount replaced a colleague's save](merge-without-birth-times.md)
 - [A mapped write that was only in a conflict copy was confirmed](mapped-write-in-conflict-copy-is-confirmed.md)
 - [An extension under a lock did not reach the holder's other descriptor](extension-misses-other-inode.md)
 - [A copy ended early after appends on two mounts](copy-after-two-appends-is-short.md)
 - Partly open: [A locked append after a truncation reported an offset behind the earlier end](locked-append-counts-from-earlier-end.md)
 - Open: [A lock's holder misses its mapped write through its other descriptor](open-other-descriptor-misses-mapped-write.md)
 - [After a killed `put -r`, `--dry-run` omitted a directory that the repetition stores](dry-run-omitted-pending-directory.md)
-- Open: [`rsync -r` of a working copy into a new directory counts as a merge](copy-without-times-was-a-merge.md)
+- By design: [`rsync -r` of a working copy into a new directory counts as a merge](copy-without-times-was-a-merge.md)
 - Open: [A re-elected leader reports running nodes as down](open-reelected-leader-reports-nodes-down.md)
 - [A read failed with no reply from any member](first-read-without-replies.md)
 - Open: [An allocation with thousands of clients does not recover from a stall](open-busy-allocation-does-not-recover.md)

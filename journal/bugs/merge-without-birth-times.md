@@ -1,6 +1,6 @@
 # A merge into a working copy on a mount replaced a colleague's save
 
-Status: fixed for a copy that is older than the source's last command, and open otherwise. Found by an independent test, by a model: `cli_merge_on_mount_replaces_save`.
+Status: fixed by [one rule](../merged-working-copies.md), which has replaced the fix and the expected failures below. Found by an independent test, by a model: `cli_merge_on_mount_replaces_save`.
 
 A copy on a mount had an edit of an outdated file. After `rsync -au --delete` from a copy that had fetched a colleague's save, `put -r` replaced that save.
 
@@ -19,7 +19,7 @@ The lowest 16 bits of an update's time now identify the directory, and such an a
 **Cost.** One pair of directories in 65,536 has equal bits, and keeps the bug. As on other filesystems, an unstored edit that `rsync --delete` copies before the record is a false conflict.
 
 **What remains.** Both files can be younger than the database's last update: in a younger copy, or after the merge of an unrelated working copy has replaced them, or after a `chmod -R`.
-Their times then have the order of a fresh copy's, and [the marker's birth time](open-merge-into-younger-copy.md) is missing too. A marker's change time would not do, because `chmod -R` advances it: `TestKnownBugArrivalWithoutBirthTimesNeedsAnOlderLockFile`.
+Their times then have the order of a fresh copy's, and [the marker's birth time](merge-into-younger-copy.md) is missing too. A marker's change time would not do, because `chmod -R` advances it: `TestKnownBugArrivalWithoutBirthTimesNeedsAnOlderLockFile`.
 
 A second independent test, by a model, found two more cases. No fix was tried for the second.
 

@@ -4,6 +4,8 @@ Reported by an independent test, by a model, without a script.
 
 One copy had an edit of a file, and the other had fetched a colleague's save of it. `rsync --update` kept the edit and the other copy's record, so `put -r` took the edit for one of that save.
 
+The second kind of evidence below has since become [one rule](../merged-working-copies.md).
+
 **Cause.** A merge keeps one `record.db`, and nothing showed that the files came from two copies.
 
 **Fix.** Two kinds of evidence make the next command doubt entries, also outside its own scope. A doubt ends when a command finds the file equal to its base.

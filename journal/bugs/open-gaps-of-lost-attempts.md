@@ -1,6 +1,7 @@
 # A repetition of a lost attempt can still replace a change
 
-Status: open
+Status: the two losses in the table [are fixed](../sdk-repetitions.md).
+Open for a gateway that reaches no peer between its start and its end, and stays down (`TestKnownBugCrashOfAnUnheardGatewayLeavesNoEvidence`), for an SDK that waits over 2 minutes, and for the last paragraph's cases
 
 A tester, a model, found it with boto3 on separate processes, in a test of [the handover](repetition-of-lost-attempt.md). The first two losses are older than that change. No fix for them was built; these are the arguments.
 

@@ -23,6 +23,7 @@ Another key's change of a prefix in the same batch, which was ignored, now prote
 | Do not count an orderly stop | Not built. That gateway may have refused a first attempt, whose repetition would replace a save again |
 | A stopping gateway hands its failed attempts to the others, or to its successor | The [handover](repetition-of-lost-attempt.md) exists now, but an orderly stop still counts. To end that is not tried: a starting gateway would have to know that its predecessor's attempts are with a running peer |
 
-**Tests.** Both scripts, in `test/knownbugs/testdata`. The second is a race, and can pass.
+**Tests.** The first script, in `test/knownbugs/testdata`, and `testKnownBugRepetitionAfterARestartRefusesAColleaguesFile`, which omits the first attempt itself and has replaced the second script.
+That script passed unless nginx answered a first attempt with 502, which takes a race with a closing connection: [2 of 9 runs of 45 s](../sdk-repetitions.md) had one.
 
 **A fourth case.** A later tester, a model, got 500 for a client's own file after 16 renames in 2 minutes; 15 passed. That is the limit of [the search for its author](repetition-replaced-renamed-save.md). No fix was tried. Its test is `TestKnownBugRepetitionRefusesItsOwnFileAfterManyRenames`.

@@ -1,6 +1,6 @@
 # The repetition of an attempt that a lost gateway had received replaced a save
 
-Status: fixed, except for a change with the same access key, or a deletion, when all gateways stop in order, and for [narrower gaps](open-gaps-of-lost-attempts.md)
+Status: fixed, [later also](../sdk-repetitions.md) when all gateways stop in order, except for [narrow gaps](open-gaps-of-lost-attempts.md)
 
 Left open by [the question to all gateways](../gateways-ask-each-other.md). A [second reading](../second-reading.md), by a model, found its argument unsound.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -17,6 +18,8 @@ import (
 )
 
 // A merge of two copies of a working copy keeps the newer database, whose Bases do not describe the edits of the other copy.
+// So in a record that another directory has written, each file that was changed before that record arrived is a conflict.
+// Beside the marker of an earlier copy, each changed file is. journal/merged-working-copies.md has the alternatives.
 
 // markerFormat names the empty directory that each update of the database renames. It has the time of the update in Unix nanoseconds,
 // as does the sequence number of the updated bucket. The names sort by time.
@@ -108,51 +111,30 @@ type merge struct {
 	// hasEarlierMarker means that the marker of an earlier copy lies beside the latest database.
 	// A database that precedes a marker has replaced a newer one instead, so it was restored, and its files with it.
 	hasEarlierMarker bool
-	// arrivedAt, unless 0, is when a database that was written elsewhere may have replaced that of an existing copy.
-	// The merge can have deleted that copy's marker, as rsync --update --delete does.
+	// arrivedAt is 0 unless another DirectoryName has written the database. It then does not precede the arrival of the database here.
+	// A fresh copy has one too: after rsync --update --delete, nothing tells it from a merge into an existing copy.
 	arrivedAt int64
-	// copiedAt is 0 unless the copy was created after the last update of its database. Each fresh copy then has an arrival,
-	// so that concerns only the files that were modified after copiedAt.
-	copiedAt int64
-}
-
-// estimateCreationTime returns a time that does not precede the creation of DirectoryName, or 0.
-// No command writes these files again, and rsync skips them if both copies have one origin.
-func (s *store) estimateCreationTime() (createdAt int64) {
-	for _, name := range []string{lockName, ignoreName} {
-		if file, _ := localfs.StatFile(getStorePath(s.directory, name)); file != nil && (createdAt == 0 || file.ChangeTime < createdAt) {
-			createdAt = file.ChangeTime
-		}
-	}
-	return createdAt
 }
 
 func (s *store) findMerge(transaction *bbolt.Tx) (m merge, err error) {
 	markers, err := s.listMarkers()
-	if updatedAt := getUpdateTime(transaction); len(markers) > 0 {
-		m.hasEarlierMarker = markers[0] < updatedAt && markers[len(markers)-1] <= updatedAt
-	}
-	createdAt := localfs.StatDirectory(s.directory + "/" + DirectoryName).BirthTime
-	// Without a birth time, the times alone would take each update on a mount for an arrival: its change time is that of the commit.
-	if updatedAt := getUpdateTime(transaction); createdAt == 0 && updatedAt != 0 && updatedAt&writerTagMask != s.computeWriterTag() {
-		createdAt = s.estimateCreationTime()
-	}
-	if database, _ := localfs.StatFile(getStorePath(s.directory, databaseName)); database != nil && createdAt != 0 {
-		switch writtenAt := database.ModTime.GetTime().UnixNano(); {
-		case createdAt < writtenAt && writtenAt < database.ChangeTime:
-			m.arrivedAt = database.ChangeTime
-		case writtenAt < createdAt && len(markers) > 0:
-			// A chmod advances the database's change time, and rsync --inplace keeps its birth time. Only copying creates a marker here.
-			if markedAt := localfs.StatDirectory(s.getMarkerPath(markers[len(markers)-1])).BirthTime; createdAt < markedAt {
-				m.arrivedAt, m.copiedAt = markedAt, createdAt
-				// A marker can arrive alone, after rsync --prune-empty-dirs. A change time before createdAt is only a modification time.
-				if createdAt <= database.ChangeTime {
-					m.arrivedAt = min(markedAt, database.ChangeTime)
-				}
-			}
-		}
+	updatedAt := getUpdateTime(transaction)
+	m.hasEarlierMarker = len(markers) > 0 && markers[0] < updatedAt && markers[len(markers)-1] <= updatedAt
+	if updatedAt != 0 && updatedAt&writerTagMask != s.computeWriterTag() {
+		m.arrivedAt = s.findArrivalTime(updatedAt)
 	}
 	return m, err
+}
+
+// findArrivalTime uses only the times that no copying can set. It returns math.MaxInt64 if the filesystem has none:
+// FAT reports the modification time as the change time, and exfat-fuse has no birth times either.
+func (s *store) findArrivalTime(updatedAt uint64) int64 {
+	database, _ := localfs.StatFile(getStorePath(s.directory, databaseName))
+	markedAt := localfs.StatDirectory(s.getMarkerPath(updatedAt)).BirthTime
+	if database == nil || (markedAt == 0 && database.ChangeTime <= database.ModTime.GetTime().UnixNano()) {
+		return math.MaxInt64
+	}
+	return max(markedAt, database.ChangeTime)
 }
 
 // markEntry sets a Doubt that ends as soon as a command finds the file equal to its Base. It reports whether entry has changed.
@@ -166,10 +148,11 @@ func (s *store) markEntry(m merge, key string, entry *value) bool {
 	if exists && entry.resemblesBase(local) {
 		return false // A later edit derives from this Base, also if no command sees the file before.
 	}
-	hasOutlastedArrival := exists && entry.isCopiedTo(s) && local.ChangeTime < m.arrivedAt &&
-		(m.copiedAt == 0 || local.ModTime.GetTime().After(time.Unix(0, m.copiedAt)))
+	// A chmod advances the change time of an earlier edit, and a modification time can lie in the future.
+	precedesArrival := exists && m.arrivedAt != 0 &&
+		(local.ChangeTime < m.arrivedAt || local.ModTime.GetTime().Before(time.Unix(0, m.arrivedAt)))
 	// A merge can also delete a file that the other copy never had.
-	if !fileType.IsDir() && (hasOutlastedArrival || (m.hasEarlierMarker && (exists || entry.Base != nil))) {
+	if !fileType.IsDir() && (precedesArrival || (m.hasEarlierMarker && (exists || entry.Base != nil))) {
 		entry.Doubt = plan.Merged
 	}
 	return entry.Doubt == plan.Merged

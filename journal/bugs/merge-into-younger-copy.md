@@ -1,6 +1,6 @@
 # A merge into a younger copy of a working copy is not detected
 
-Status: fixed for an edit in the younger copy, and open for one that precedes it. Found by an independent test, by a model: `s3_merge_into_younger_copy_replaces_save`.
+Status: fixed by [one rule](../merged-working-copies.md), which has replaced the fix and the tests below. Found by an independent test, by a model: `s3_merge_into_younger_copy_replaces_save`.
 
 A desktop fetched a colleague's save. An older copy then moved to another disk, and got an edit of the earlier content. After `rsync -au --delete` from the desktop, `put -r` replaced that save.
 

@@ -1,6 +1,6 @@
 # After a copy by tar, an edit in the second of its fetch is a conflict
 
-Status: open. Found by a model.
+Status: by design. Under [one rule](../merged-working-copies.md), each edit that precedes a copying is a conflict, so `TestCommandsKeepOtherChanges/fresh-copy` has replaced the test below. Found by a model.
 
 **Symptom.** `get -r`, an edit within the same second, and a copy of the working copy by GNU tar: `put -r` of the copy exited with 3 in 3 of 3 runs, and called the file a restored backup.
 With 1.1 s between the fetch and the edit, it stored the file (1 run), as it did after `tar --format=posix` (3 of 3). Nothing is lost.
