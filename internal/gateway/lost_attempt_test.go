@@ -162,7 +162,7 @@ func hasStatus(err error, status int) bool {
 // resetGateway is stopGateway for a gateway whose next process must have no evidence of earlier crashes.
 func (f *fixture) resetGateway(name string) {
 	f.stopGateway(name)
-	require.NoError(f, os.Remove(filepath.Join(f.cluster.GetProcess(name).DataDirectory, "handover.json")))
+	require.NoError(f, os.RemoveAll(filepath.Join(f.cluster.GetProcess(name).DataDirectory, "handover.json")))
 }
 
 // waitForPeerConnection returns when the second gateway has asked the first, which then retries its handover.
