@@ -11,7 +11,7 @@ A model ran this on separate processes for 25 minutes, at a load average of 250 
 | Is paused after 100 ms, before it finds the members silent | 0 of 8 | **5 of 8** |
 
 **A smaller one.** After `cluster upgrade --force`, a running Go client of 0.2.0 is not refused as the manual says. Of 170 puts, 64 succeeded, probably through a gateway, and 106 failed. The three errors that were printed said "permission denied" instead of naming the version.
-Each acknowledged file was intact, and each refused one absent.
+Each acknowledged file was intact, and each refused one absent. Homes did not check the version of a request; now they do.
 
 ## What held
 

@@ -17,8 +17,9 @@ import (
 	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
-// Authorizer is the part of api.Client that checks keys and grants.
+// Authorizer is the part of api.Client that checks versions, keys and grants.
 type Authorizer interface {
+	GetMap() *cluster.Map
 	GetKey(ctx context.Context, keyID string) (*api.Key, error)
 	IsRemoved(peer security.Peer) bool
 	GetCachedRights(peer security.Peer, allocation cluster.AllocationID) history.Rights
@@ -59,6 +60,11 @@ func authenticatePeer(ctx context.Context, peer security.Peer, authorizer Author
 }
 
 func (c *connection) handleRequest(kind wire.Kind, payload []byte, responder rpc.Responder) {
+	// The members see only this home's version, and the connection may be older than the cluster version.
+	if err := wire.CheckClientVersion(responder.GetVersion(), c.authorizer.GetMap().ClusterVersion); err != nil {
+		responder.Fail(err)
+		return
+	}
 	switch kind {
 	case wire.KindProbe:
 		responder.Reply(c.router.AnswerProbe())

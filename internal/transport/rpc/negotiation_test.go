@@ -53,7 +53,7 @@ func TestConnectionUsesTheHighestCommonVersion(t *testing.T) {
 			<-mayAdmit
 			return serveGrowingMessage, nil
 		}
-		f := startConfiguredFixture(t, nil, ServerConfig{build: test.server, Accept: accept}, PoolConfig[string]{build: test.client})
+		f := startConfiguredFixture(t, nil, ServerConfig{build: test.server, Accept: accept}, PoolConfig[string]{Build: test.client})
 		var early, late growingMessage
 		// This request is encoded before the version is known.
 		result := f.startCall(&growingMessage{[3]uint8{2, 3, 4}}, &early)
@@ -67,7 +67,7 @@ func TestConnectionUsesTheHighestCommonVersion(t *testing.T) {
 
 func TestRefusalNamesBothVersions(t *testing.T) {
 	for expected, client := range map[string]cluster.Build{"wire version 2": makeBuild(1, 2), "wire version 6": makeBuild(5, 6)} {
-		f := startConfiguredFixture(t, serveEcho, ServerConfig{build: makeBuild(3, 4)}, PoolConfig[string]{build: client})
+		f := startConfiguredFixture(t, serveEcho, ServerConfig{build: makeBuild(3, 4)}, PoolConfig[string]{Build: client})
 		err := f.callServer(nil)
 		require.ErrorIs(t, err, wire.ErrNotSent)
 		require.ErrorContains(t, err, "the server is release 9.9.9 (wire versions 3 to 4), and the client asks for "+expected)

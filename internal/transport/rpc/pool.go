@@ -47,8 +47,8 @@ type PoolConfig[K comparable] struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
-	// build defaults to wire.GetBuild.
-	build cluster.Build
+	// Build defaults to wire.GetBuild.
+	Build cluster.Build
 }
 
 // Pool calls the servers that K identifies. It dials on demand and is safe for concurrent use.
@@ -88,7 +88,7 @@ func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
 	if p.getIncarnation == nil {
 		p.getIncarnation = func(K) uint64 { return 0 }
 	}
-	p.build = cmp.Or(config.build, wire.GetBuild())
+	p.build = cmp.Or(config.Build, wire.GetBuild())
 	p.callTimeout = cmp.Or(config.CallTimeout, defaultCallTimeout)
 	p.idleTimeout = cmp.Or(config.IdleTimeout, defaultPoolIdleTimeout)
 	p.maxQueuedBytes = cmp.Or(config.MaxQueuedBytes, defaultMaxQueuedBytes)
