@@ -9,12 +9,16 @@ import (
 )
 
 type (
-	// Key is an access key, with the fields ID, Secret, Name, Admin, History, Grants and CreatedAt.
+	// Key is an access key, with the fields ID, Secret, Name, Admin, History, Grants, PrefixGrants, PatternGrants, Roles,
+	// CreatedAt and ExpiresAt.
 	Key = api.Key
-	// KeyOptions describes a new key by its Name, Admin, History and Grants, which maps allocation names to an Access.
+	// KeyOptions describes a new key or role by its Name, Admin, History, Roles, ExpiresAt and Grants, which maps targets to an Access.
+	// A target is "NAME" or "NAME/PREFIX/", where NAME is an allocation, or a pattern with "*".
 	KeyOptions = api.KeyOptions
 	// Grant is the Access of a key to the allocation Name, from OldestVersion unless the key has History.
 	Grant = api.Grant
+	// PatternGrant is the Access of a key to each present or later allocation whose name matches Pattern.
+	PatternGrant = api.PatternGrant
 	// Access is a level of permission on an allocation.
 	Access = api.Access
 	// Status is the state of the cluster, with the fields that `ostraka status --json` prints.

@@ -2,18 +2,13 @@ package client
 
 import (
 	"context"
-	"errors"
 	"iter"
-	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 )
-
-// parallelVersionReadCount is the number of allocations whose versions a change of grants reads at a time.
-const parallelVersionReadCount = 32
 
 // CreateKey returns a new key with its secret, which cannot be read again. It needs an admin key.
 // Unless options.History is set, each grant reaches only the versions from the allocation's current one.
@@ -26,64 +21,71 @@ func (c *Client) CreateKey(ctx context.Context, options KeyOptions) (*Key, error
 	return key, engine.TranslateError(err)
 }
 
-// UpdateGrants sets a key's access to the named allocations, and keeps its other grants. It needs an admin key.
-// A grant that the key already has keeps its oldest version.
-func (c *Client) UpdateGrants(ctx context.Context, keyID string, grants map[string]Access) (*Key, error) {
-	versions, err := c.readGrantedVersions(ctx, grants)
+// KeyUpdate is one atomic change of a key or role. It keeps whatever it does not mention.
+type KeyUpdate struct {
+	// Grants is as in KeyOptions. AccessNone also removes the grants on the prefixes below its target.
+	// A grant that exists already keeps its oldest version.
+	Grants map[string]Access
+	// History sets whether the grants also reach the versions from before they were given.
+	History *bool
+	// ExpiresAt sets the expiry, also of an expired key. The zero time removes it.
+	ExpiresAt *time.Time
+	// AddedRoles and RemovedRoles have names or IDs.
+	AddedRoles, RemovedRoles []string
+}
+
+// UpdateKey changes the key with this ID or name. It needs an admin key.
+func (c *Client) UpdateKey(ctx context.Context, keyID string, update KeyUpdate) (*Key, error) {
+	id, err := c.ResolveKeyID(ctx, keyID)
 	if err != nil {
 		return nil, err
 	}
-	key, err := c.getControl().UpdateKey(ctx, api.GrantUpdate{KeyID: keyID, Grants: grants, Versions: versions})
+	request, err := c.prepareUpdate(ctx, id, update)
+	if err != nil {
+		return nil, err
+	}
+	key, err := c.getControl().UpdateKey(ctx, request)
 	return key, engine.TranslateError(err)
 }
 
-// SetHistoryAccess sets whether a key's grants also reach the versions from before they were given. It needs an admin key.
+func (c *Client) prepareUpdate(ctx context.Context, id string, update KeyUpdate) (api.GrantUpdate, error) {
+	versions, err := c.readGrantedVersions(ctx, update.Grants)
+	return api.GrantUpdate{
+		KeyID: id, Grants: update.Grants, Versions: versions, History: update.History, ExpiresAt: update.ExpiresAt,
+		AddedRoles: update.AddedRoles, RemovedRoles: update.RemovedRoles,
+	}, err
+}
+
+// UpdateGrants is UpdateKey with only KeyUpdate.Grants.
+func (c *Client) UpdateGrants(ctx context.Context, keyID string, grants map[string]Access) (*Key, error) {
+	return c.UpdateKey(ctx, keyID, KeyUpdate{Grants: grants})
+}
+
+// SetHistoryAccess is UpdateKey with only KeyUpdate.History.
 func (c *Client) SetHistoryAccess(ctx context.Context, keyID string, isAllowed bool) (*Key, error) {
-	key, err := c.getControl().UpdateKey(ctx, api.GrantUpdate{KeyID: keyID, History: &isAllowed})
-	return key, engine.TranslateError(err)
+	return c.UpdateKey(ctx, keyID, KeyUpdate{History: &isAllowed})
 }
 
-// RevokeKey permanently disables a key. It needs an admin key.
+// ResolveKeyID returns the ID of the key with this name, or the argument if that is an ID.
+// A name that several keys have is ErrInvalid. It needs an admin key.
+func (c *Client) ResolveKeyID(ctx context.Context, name string) (string, error) {
+	if security.IsAccessKeyID(name) {
+		return name, nil
+	}
+	return findOnlyID("access key", name, c.getControl().ScanNamedKeys(ctx, name), func(key Key) (string, string) { return key.ID, key.Name })
+}
+
+// RevokeKey permanently disables the key with this ID or name. It needs an admin key.
 // docs/operations.md has the exceptions after a recovery of the controllers.
 func (c *Client) RevokeKey(ctx context.Context, keyID string) error {
-	return engine.TranslateError(c.getControl().RevokeKey(ctx, keyID))
+	id, err := c.ResolveKeyID(ctx, keyID)
+	if err != nil {
+		return err
+	}
+	return describeRemovalError(c.getControl().RevokeKey(ctx, id), id)
 }
 
-// ListKeys iterates over the keys that are not revoked, and ends after an error. It needs an admin key.
+// ListKeys iterates over the keys that are not revoked, with their own grants, and ends after an error. It needs an admin key.
 func (c *Client) ListKeys(ctx context.Context) iter.Seq2[Key, error] {
-	return func(yield func(Key, error) bool) {
-		for key, err := range c.getControl().ScanKeys(ctx) {
-			if !yield(key, engine.TranslateError(err)) {
-				return
-			}
-		}
-	}
-}
-
-// readGrantedVersions returns the current version of each allocation that grants gives access to.
-// It leaves out an absent allocation and an unknown access level, which the controllers refuse.
-func (c *Client) readGrantedVersions(ctx context.Context, grants map[string]Access) (map[string]uint64, error) {
-	if err := c.getEngine().RequireAdmin(ctx); err != nil {
-		return nil, engine.TranslateError(err)
-	}
-	var mutex sync.Mutex
-	versions := map[string]uint64{}
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(parallelVersionReadCount)
-	for name, access := range grants {
-		if access != AccessRead && access != AccessWrite {
-			continue
-		}
-		readers.Go(func() error {
-			version, err := c.Allocation(name).GetVersion(ctx)
-			if errors.Is(err, ErrAllocationNotFound) {
-				return nil
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			versions[name] = version
-			return err
-		})
-	}
-	return versions, readers.Wait()
+	return translateErrors(c.getControl().ScanKeys(ctx))
 }

@@ -50,3 +50,6 @@ func removeGateways(command *cobra.Command, names []string) error {
 		return errors.Join(failures...)
 	})
 }
+
+// mayBeApplied lets a command go on with its next change. Controllers that too few nodes answer apply each, and acknowledge none.
+func mayBeApplied(err error) bool { return err == nil || errors.Is(err, client.ErrOutcomeUnknown) }

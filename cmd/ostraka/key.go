@@ -1,8 +1,6 @@
 package main
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,54 +17,24 @@ func newKeyCommand() *cobra.Command {
 		newKeyCreateCommand(),
 		newKeyGrantCommand(),
 		&cobra.Command{Use: "list", Short: "List the access keys and their grants", Args: cobra.NoArgs, RunE: listKeys},
-		&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable an access key for good", Args: cobra.ExactArgs(1), RunE: revokeKey},
+		&cobra.Command{
+			Use: "revoke KEY", Short: "Permanently disable the key with this name or ID", Args: cobra.ExactArgs(1),
+			ValidArgsFunction: completeArguments(completeKey), RunE: revokeKey,
+		},
 	)
 }
-
-// grantFlags lists allocations by the access that a key gets.
-type grantFlags struct {
-	readable, writable, removed []string
-	hasHistory                  bool
-}
-
-func (f *grantFlags) addTo(command *cobra.Command) {
-	command.Flags().StringSliceVar(&f.readable, "read", nil, "comma-separated `allocations` that the key may read")
-	command.Flags().StringSliceVar(&f.writable, "write", nil, "comma-separated `allocations` that the key may read and write")
-	command.Flags().BoolVar(&f.hasHistory, "history", false, "let all grants of the key reach the versions from before they were given")
-}
-
-func (f *grantFlags) makeGrants() map[string]client.Access {
-	grants := map[string]client.Access{}
-	for _, name := range f.readable {
-		grants[name] = client.AccessRead
-	}
-	for _, name := range f.writable {
-		grants[name] = client.AccessWrite
-	}
-	for _, name := range f.removed {
-		grants[name] = client.AccessNone
-	}
-	return grants
-}
-
-// mayBeApplied lets a command go on with its next change. Controllers that too few nodes answer apply each, and acknowledge none.
-func mayBeApplied(err error) bool { return err == nil || errors.Is(err, client.ErrOutcomeUnknown) }
 
 func newKeyGrantCommand() *cobra.Command {
 	var grants grantFlags
 	command := &cobra.Command{
-		Use:     "grant ACCESS_KEY",
-		Short:   "Change a key's access to some allocations, and keep its other grants",
-		Example: "  ostraka key grant ACCESS_KEY --write sequel --read film --remove library",
-		Args:    cobra.ExactArgs(1),
+		Use:               "grant KEY",
+		ValidArgsFunction: completeArguments(completeKey),
+		Short:             "Change the grants, roles or expiry of the key with this name or ID, and keep the rest",
+		Example:           "  ostraka key grant alice --write sequel --read film --remove library",
+		Args:              cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return useClient(command, func(connection *client.Client) error {
-				key, err := connection.UpdateGrants(command.Context(), arguments[0], grants.makeGrants())
-				if mayBeApplied(err) && command.Flags().Changed("history") {
-					var historyErr error
-					key, historyErr = connection.SetHistoryAccess(command.Context(), arguments[0], grants.hasHistory)
-					err = cmp.Or(err, historyErr)
-				}
+				key, err := connection.UpdateKey(command.Context(), arguments[0], grants.makeUpdate(command))
 				if err != nil {
 					return err
 				}
@@ -76,30 +44,24 @@ func newKeyGrantCommand() *cobra.Command {
 			})
 		},
 	}
-	grants.addTo(command)
-	command.Flags().StringSliceVar(&grants.removed, "remove", nil, "comma-separated `allocations` that the key may no longer use")
-	command.MarkFlagsOneRequired("read", "write", "remove", "history")
+	grants.addUpdateFlags(command, "key")
 	return command
 }
 
 func newKeyCreateCommand() *cobra.Command {
 	var grants grantFlags
 	var outputPath string
-	var options client.KeyOptions
 	command := &cobra.Command{
 		Use:     "create [NAME]",
 		Short:   "Create an access key; its secret is shown only once",
 		Example: "  ostraka key create alice --write film --read library --output alice.toml",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Name, options.Grants, options.History = strings.Join(arguments, ""), grants.makeGrants(), grants.hasHistory
-			return createKey(command, options, outputPath)
+			return createKey(command, grants.makeOptions(strings.Join(arguments, "")), outputPath)
 		},
 	}
-	flags := command.Flags()
-	grants.addTo(command)
-	flags.BoolVar(&options.Admin, "admin", false, "permit everything, including the administration of the cluster")
-	flags.StringVar(&outputPath, "output", "", "also write a client configuration for the key to this new `file`")
+	grants.addCreationFlags(command, "key")
+	command.Flags().StringVar(&outputPath, "output", "", "also write a client configuration for the key to this new `file`")
 	return command
 }
 
@@ -143,23 +105,12 @@ func listKeys(command *cobra.Command, _ []string) error {
 	})
 }
 
-func describeGrants(key *client.Key) string {
-	if key.Admin {
-		return "admin"
-	}
-	var grants []string
-	for _, grant := range key.Grants {
-		grants = append(grants, fmt.Sprintf("%s:%s", grant.Name, grant.Access))
-	}
-	if key.History {
-		grants = append(grants, "(with history)")
-	}
-	return cmp.Or(escapeText(strings.Join(grants, " ")), "none")
-}
-
 func revokeKey(command *cobra.Command, arguments []string) error {
 	return useClient(command, func(connection *client.Client) error {
-		id := arguments[0]
+		id, err := connection.ResolveKeyID(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
 		if err := connection.RevokeKey(command.Context(), id); err != nil {
 			return err
 		}

@@ -65,7 +65,7 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 	addCommandGroup(root, "Files", newPutCommand(), newGetCommand(), newListCommand(), newDiskUsageCommand(), newStatCommand(),
 		newRemoveCommand(), newMoveCommand(), newCopyCommand(), newLogCommand(), newRestoreCommand(), newMountCommand(), newLocksCommand())
 	addCommandGroup(root, "Snapshots and changes", newSnapshotCommand(), newDiffCommand(), newWatchCommand())
-	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newStatusCommand(),
+	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newRoleCommand(), newStatusCommand(),
 		newNodesCommand(), newGatewaysCommand(), newRepairCommand(), newScrubCommand(), newBenchCommand())
 	addCommandGroup(root, "Servers", newDevCommand(), newClusterCommand(), newControllerCommand(), newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newVersionCommand())

@@ -47,7 +47,7 @@ func backUpControllers(command *cobra.Command, arguments []string) error {
 			return err
 		}
 		return printResult(command, map[string]string{"file": path}, func(output io.Writer) {
-			fmt.Fprintf(output, "wrote %s; it holds the secret of every access key\n", escapeText(path))
+			fmt.Fprintf(output, "wrote %s; it holds every access key\n", escapeText(path))
 		})
 	})
 }

@@ -89,7 +89,7 @@ func (c Call) commitToName(ctx context.Context, m *Mutation) (result history.Res
 // commitToBase does not follow the name to a later allocation, in which the base version has no meaning.
 func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Result, err error) {
 	if c.key != nil {
-		err = c.engine.control.AuthorizeKey(ctx, c.key, m.Base.allocation, api.AccessWrite)
+		err = c.authorizeKey(ctx, c.key, m.Base.allocation, api.AccessWrite)
 	}
 	if err = cmp.Or(c.checkWritable(), err); err == nil {
 		result, err = c.CommitTo(ctx, m.Base.allocation, m)

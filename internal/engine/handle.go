@@ -17,6 +17,8 @@ type Handle struct {
 	author string
 	// key is nil if the nodes check the grants.
 	key *api.Key
+	// scope is the part of the allocation for which key is checked.
+	scope api.Scope
 	// version is nil unless the handle comes from AtVersion.
 	version *uint64
 	// base is zero unless the handle comes from BeginWrite.
@@ -36,8 +38,9 @@ func (e *Engine) NewHandle(name string) *Handle {
 
 // NewRequestHandle returns a handle for one request of key, which the caller has authenticated. The history attributes writes to key,
 // and each call checks its grant on the allocation that the name then has. All calls on the handle share requestDeadline.
-func (e *Engine) NewRequestHandle(name string, key *api.Key, requestDeadline *deadline.Deadline) *Handle {
-	return &Handle{engine: e, name: name, author: key.ID, key: key, requestDeadline: requestDeadline}
+// The caller must use the handle only within scope.
+func (e *Engine) NewRequestHandle(name string, key *api.Key, scope api.Scope, requestDeadline *deadline.Deadline) *Handle {
+	return &Handle{engine: e, name: name, author: key.ID, key: key, scope: scope, requestDeadline: requestDeadline}
 }
 
 // WithSharedDeadline returns a handle whose calls are the steps of one call of a user.

@@ -12,7 +12,7 @@ import (
 
 func TestCallsOfOneRequestShareItsDeadline(t *testing.T) {
 	e, requestDeadline := &Engine{credentials: new(security.Credentials)}, new(deadline.Deadline)
-	request := e.NewRequestHandle("film", new(api.Key), requestDeadline)
+	request := e.NewRequestHandle("film", new(api.Key), api.Scope{}, requestDeadline)
 	require.Same(t, requestDeadline, request.BeginCall().deadline)
 	require.Same(t, requestDeadline, request.AtVersion(1).BeginCall().deadline)
 

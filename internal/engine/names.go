@@ -18,7 +18,7 @@ func (h *Handle) ResolveID(ctx context.Context, access api.Access) (cluster.Allo
 	}
 	entry, err := h.engine.ResolveName(ctx, h.name)
 	if err == nil && h.key != nil {
-		err = h.engine.control.AuthorizeKey(ctx, h.key, entry.ID, access)
+		err = h.authorizeKey(ctx, h.key, entry.ID, access)
 	}
 	return entry.ID, err
 }

@@ -12,7 +12,11 @@ func (e *Engine) GetOwnKey(ctx context.Context) (*api.Key, error) {
 	return e.control.GetKey(ctx, e.credentials.Self.Name)
 }
 
-// AuthorizeSelf predicts whether the members grant access to that key.
-func (e *Engine) AuthorizeSelf(ctx context.Context, id cluster.AllocationID, access api.Access) error {
-	return e.control.AuthorizeKey(ctx, &api.Key{ID: e.credentials.Self.Name}, id, access)
+// AuthorizeSelf predicts whether the members grant access to that key. id is one that the handle's name has had.
+func (h *Handle) AuthorizeSelf(ctx context.Context, id cluster.AllocationID, access api.Access) error {
+	return h.authorizeKey(ctx, &api.Key{ID: h.engine.credentials.Self.Name}, id, access)
+}
+
+func (h *Handle) authorizeKey(ctx context.Context, key *api.Key, id cluster.AllocationID, access api.Access) error {
+	return h.engine.control.AuthorizeKey(ctx, key, api.Permission{Allocation: id, Name: h.name, Access: access, Scope: h.scope})
 }

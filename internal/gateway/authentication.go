@@ -51,7 +51,7 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 	}
 	r.accessKey, err = h.control.GetKey(r.ctx, authorization.AccessKey)
 	if errors.Is(err, api.ErrNotFound) {
-		return errInvalidAccessKey
+		return describeInvalidKey(err)
 	} else if err != nil {
 		return err
 	}
@@ -78,6 +78,14 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 		h.signingKeys.storeKey(r.accessKey.ID, r.signingKey)
 	}
 	return nil
+}
+
+// describeInvalidKey converts the ErrNotFound of GetKey.
+func describeInvalidKey(err error) *apiError {
+	if expired, isExpired := errors.AsType[*api.ExpiredKeyError](err); isExpired {
+		return &apiError{errInvalidAccessKey.status, errInvalidAccessKey.code, expired.Error()}
+	}
+	return errInvalidAccessKey
 }
 
 // parseTimestamp returns the request's time in the signature's format.

@@ -15,7 +15,7 @@ import (
 const maxBucketConfigurationSize = 16 << 10
 
 func (h *handler) createBucket(r *request) error {
-	if err := h.authorizeBucket(r, api.AccessRead); err != nil {
+	if err := h.authorizeBucket(r, api.Scope{IsAnyPath: true}, api.AccessRead); err != nil {
 		if convertError(err).status == http.StatusForbidden {
 			return errAdminRequired
 		}

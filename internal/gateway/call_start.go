@@ -140,7 +140,7 @@ func (h *handler) backdateRepetition(r *request) error {
 
 // serveFromCallStart serves a write with the base version of its whole call.
 func (h *handler) serveFromCallStart(r *request, route *route) error {
-	if route.permission != writeBucket {
+	if route.permission != writeBucket && route.permission != writeListedKeys {
 		return route.serve(h, r)
 	}
 	// ffmpeg would neither see a refusal nor repeat the write, so it counts from its connection or its last packet.

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 )
@@ -14,16 +13,10 @@ var errAbandoned = &apiError{
 	http.StatusBadRequest, "RequestTimeout", "the client closed its side of the connection before the response, so the write was not applied",
 }
 
-// requiredGrant is access that a request needs until it ends. allocation is zero for an admin key.
-type requiredGrant struct {
-	allocation cluster.AllocationID
-	access     api.Access
-}
-
 // checkGrants repeats the authorization, because a request can outlast its key or grant. It normally reads only the cache.
 func (r *request) checkGrants() error {
 	for _, grant := range r.grants {
-		err := r.control.AuthorizeKey(r.ctx, r.accessKey, grant.allocation, grant.access)
+		err := r.control.AuthorizeKey(r.ctx, r.accessKey, grant)
 		if errors.Is(err, api.ErrPermission) {
 			return newError(http.StatusForbidden, "AccessDenied", "access key %s lost its access during the request", r.accessKey.ID)
 		}
@@ -38,7 +31,7 @@ func (r *request) checkGrants() error {
 // and the body must not wait for them.
 func (r *request) checkLastKnownGrants() error {
 	for _, grant := range r.grants {
-		if !r.control.HasLastKnownGrant(r.accessKey.ID, grant.allocation, grant.access) {
+		if !r.control.HasLastKnownGrant(r.accessKey.ID, grant) {
 			return r.checkGrants()
 		}
 	}
@@ -51,7 +44,7 @@ func (r *request) refineDenial(failure *apiError) *apiError {
 		return failure
 	}
 	if _, err := r.control.GetKey(r.ctx, r.accessKey.ID); errors.Is(err, api.ErrNotFound) {
-		return errInvalidAccessKey
+		return describeInvalidKey(err)
 	}
 	return failure
 }

@@ -10,7 +10,7 @@ import (
 
 // NewAdminBodyReader returns the reader of body for an authorized write of the admin key.
 func NewAdminBodyReader(ctx context.Context, control *api.Client, key *api.Key, body io.Reader) io.Reader {
-	r := &request{Request: &http1.Request{Body: body}, ctx: ctx, control: control, grants: []requiredGrant{{access: api.AccessWrite}}}
+	r := &request{Request: &http1.Request{Body: body}, ctx: ctx, control: control, grants: []api.Permission{{Access: api.AccessWrite}}}
 	r.accessKey = key
 	return bodyReader{r}
 }

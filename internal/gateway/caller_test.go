@@ -21,7 +21,6 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/gateway"
@@ -62,7 +61,7 @@ func testBodyIsReadWithoutACachedKey(f *fixture) {
 	cancel()
 	_, err = control.UpdateKey(canceled, api.GrantUpdate{KeyID: key.ID})
 	require.Error(f, err)
-	require.ErrorIs(f, control.AuthorizeKey(canceled, key, cluster.AllocationID{}, api.AccessWrite), api.ErrUnavailable)
+	require.ErrorIs(f, control.AuthorizeKey(canceled, key, api.Permission{Access: api.AccessWrite}), api.ErrUnavailable)
 	data, err := io.ReadAll(gateway.NewAdminBodyReader(canceled, control, key, strings.NewReader("content")))
 	require.NoError(f, err)
 	require.Equal(f, "content", string(data))

@@ -56,7 +56,7 @@ func (h *handler) openCopySource(r *request) (source copySource, err error) {
 		return source, err
 	}
 	if source, err = parseCopySource(r.Header.Get(copySourceHeader)); err == nil {
-		source.allocation, err = h.openBucket(r, source.bucket, api.AccessRead)
+		source.allocation, err = h.openBucket(r, source.bucket, api.Scope{Path: source.key}, api.AccessRead)
 	}
 	if err == nil {
 		r.copySource = &source

@@ -175,6 +175,9 @@ func (d *deletion) deleteKey(r *request) (err error) {
 	if err := checkVersionID(d.VersionID); err != nil {
 		return err
 	}
+	if err := r.authorizeListedKey(d.Key); err != nil {
+		return err
+	}
 	options := client.DeleteOptions{IgnoreMissing: true}
 	if d.ETag != nil {
 		if options.Condition, err = parseMatchCondition(*d.ETag); err != nil {

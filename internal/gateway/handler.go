@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -107,20 +106,7 @@ func (h *handler) serveRequest(r *request) error {
 	if err != nil {
 		return err
 	}
-	switch route.permission {
-	case readBucket:
-		err = h.authorizeBucket(r, api.AccessRead)
-	case writeBucket:
-		if r.requestID = r.deriveRequestID(); !r.requestID.IsZero() {
-			h.openCalls.beginAttempt(r)
-			h.answers.trackRequest(r)
-		}
-		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), h.refuseDefectiveWriter(r))
-	case administer:
-		if !r.accessKey.Admin {
-			err = errAdminRequired
-		}
-	}
+	err = h.authorizeRoute(r, route)
 	if err == nil && r.isWrite() {
 		r.ctx = engine.WithCommitCheck(r.ctx, r.describeCaller)
 		err = r.checkCaller()
@@ -129,31 +115,6 @@ func (h *handler) serveRequest(r *request) error {
 		return err
 	}
 	return h.serveWithinLimit(r, route)
-}
-
-// authorizeBucket sets r.allocation.
-func (h *handler) authorizeBucket(r *request, access api.Access) (err error) {
-	r.allocation, err = h.openBucket(r, r.bucket, access)
-	return err
-}
-
-// openBucket checks the key's grant. Its error does not tell whether the bucket exists, so a key cannot discover other allocations.
-func (h *handler) openBucket(r *request, bucket string, access api.Access) (*client.Allocation, error) {
-	// The handle checks the key again, in case the name comes to mean another allocation.
-	handle := h.engine.NewRequestHandle(bucket, r.accessKey, &r.deadline)
-	if access == api.AccessWrite {
-		handle = handle.WithStartTime(r.startTime)
-	}
-	var entry api.Allocation
-	var err error
-	if !r.accessKey.Admin {
-		entry, err = h.control.ResolveGrantedAllocation(r.ctx, r.accessKey, bucket, access)
-	}
-	r.grants = append(r.grants, requiredGrant{entry.ID, access})
-	if errors.Is(err, api.ErrNotFound) || errors.Is(err, api.ErrPermission) || errors.Is(err, api.ErrInvalidArgument) {
-		return nil, newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, bucket)
-	}
-	return (*client.Allocation)(handle), err
 }
 
 // findClientWrite returns the start of a call, its answer, or a sequence of PUTs.

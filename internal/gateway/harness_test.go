@@ -45,6 +45,7 @@ func TestS3(t *testing.T) {
 		},
 		{"overlapping-uploads", testOverlappingUploads}, {"modified-since-the-future", testModifiedSinceTheFuture},
 		{"revocation", testRevocationEndsRunningRequests}, {"key-without-grant", testKeyWithoutGrantIsRefusedBeforeItsBody},
+		{"prefix-calls", testEveryCallWithAPrefixKey}, {"prefix-results", testPrefixKeyStaysInItsPrefixes}, {"expired-key", testExpiredKey},
 		{"abandoned-writes", testAbandonedWrites}, {"misread-requests", testMisreadRequests}, {"ambiguous-hosts", testAmbiguousHosts},
 		{"rclone-listing", testListingMakesRcloneEncodeKeys}, {"deleted-bucket", testHeadBucketSeesDeletion},
 		{"equal-md5", testUploadsWithEqualMD5Conflict}, {"busy-metadata", testMetadataCopyKeepsLaterSaves},

@@ -41,8 +41,8 @@ type request struct {
 	identity
 	// allocation is set for the routes that require a grant.
 	allocation *client.Allocation
-	// grants has one element for each bucket that the request has opened.
-	grants  []requiredGrant
+	// grants has one element for each bucket that the request has opened. The allocation is zero for an admin key.
+	grants  []api.Permission
 	control *api.Client
 
 	// attempt is 0 for a read. requestID is zero unless the write is one with the other attempts of its call.

@@ -18,17 +18,6 @@ const (
 	copyResource
 )
 
-// permission is what a route requires of the access key.
-type permission int
-
-const (
-	// authenticated leaves any further check to the route.
-	authenticated permission = iota
-	readBucket
-	writeBucket
-	administer
-)
-
 // route is one S3 call. It lists the options that it implements, so that every other one is refused, not ignored.
 type route struct {
 	// name is that of the S3 API, which SDKs send as the parameter x-id.
@@ -81,11 +70,11 @@ var routes = []route{
 	{"PutObject", http.MethodPut, objectResource, "", writeBucket, (*handler).putObject, nil, putHeaders},
 	{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", writeBucket, (*handler).abortMultipartUpload, nil, nil},
 	{"DeleteObject", http.MethodDelete, objectResource, "", writeBucket, (*handler).deleteObject, nil, []string{"if-match"}},
-	{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", readBucket, (*handler).listObjectsV2, listV2Parameters, nil},
-	{"GetBucketLocation", http.MethodGet, bucketResource, "location", readBucket, (*handler).getBucketLocation, nil, nil},
-	{"GetBucketVersioning", http.MethodGet, bucketResource, "versioning", readBucket, (*handler).getBucketVersioning, nil, nil},
-	{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", readBucket, (*handler).listMultipartUploads, uploadsParameters, nil},
-	{"ListObjects", http.MethodGet, bucketResource, "", readBucket, (*handler).listObjects, listV1Parameters, nil},
+	{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", listPrefix, (*handler).listObjectsV2, listV2Parameters, nil},
+	{"GetBucketLocation", http.MethodGet, bucketResource, "location", describeBucket, (*handler).getBucketLocation, nil, nil},
+	{"GetBucketVersioning", http.MethodGet, bucketResource, "versioning", describeBucket, (*handler).getBucketVersioning, nil, nil},
+	{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", listPrefix, (*handler).listMultipartUploads, uploadsParameters, nil},
+	{"ListObjects", http.MethodGet, bucketResource, "", listPrefix, (*handler).listObjects, listV1Parameters, nil},
 	{"UploadPartCopy", http.MethodPut, copyResource, "uploadId", writeBucket, (*handler).uploadPartCopy, partParameters, partCopyHeaders},
 	{"CopyObject", http.MethodPut, copyResource, "", writeBucket, (*handler).copyObject, nil, copyHeaders},
 	{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", writeBucket, (*handler).createMultipartUpload, nil, uploadHeaders},
@@ -93,8 +82,8 @@ var routes = []route{
 		"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", writeBucket,
 		(*handler).completeMultipartUpload, nil, completionHeaders,
 	},
-	{"DeleteObjects", http.MethodPost, bucketResource, "delete", writeBucket, (*handler).deleteObjects, nil, payloadHeaders},
-	{"HeadBucket", http.MethodHead, bucketResource, "", readBucket, (*handler).headBucket, nil, nil},
+	{"DeleteObjects", http.MethodPost, bucketResource, "delete", writeListedKeys, (*handler).deleteObjects, nil, payloadHeaders},
+	{"HeadBucket", http.MethodHead, bucketResource, "", describeBucket, (*handler).headBucket, nil, nil},
 	{"CreateBucket", http.MethodPut, bucketResource, "", authenticated, (*handler).createBucket, nil, payloadHeaders},
 	{"DeleteBucket", http.MethodDelete, bucketResource, "", administer, (*handler).deleteBucket, nil, nil},
 	{

@@ -94,7 +94,7 @@ func (v *volume) checkWriteGrant(ctx context.Context) error {
 		return syscall.EROFS
 	}
 	if !v.hasWriteGrant.Load() {
-		err := engine.TranslateError(v.Handle.GetEngine().AuthorizeSelf(ctx, v.Allocation, api.AccessWrite))
+		err := engine.TranslateError(v.Handle.AuthorizeSelf(ctx, v.Allocation, api.AccessWrite))
 		if errors.Is(err, engine.ErrPermission) {
 			return err
 		}

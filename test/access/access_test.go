@@ -62,6 +62,7 @@ func TestAccessControl(t *testing.T) {
 		"reader":     checkReaderCannotForwardAWrite,
 		"hidden":     checkOtherAllocationsAreHidden,
 		"author":     checkAuthorIsTheKey,
+		"refusals":   checkBadGrantsAreRefused,
 		"quota":      checkQuotaThroughEachFrontend,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,6 +74,7 @@ func TestAccessControl(t *testing.T) {
 			requirePrivateSecrets(t, filepath.Dir(u.configPath), secrets)
 		})
 	}
+	t.Run("kinds", func(t *testing.T) { checkEachKindOfKey(t, c) })
 	for _, name := range []string{security.JoinTokenFileName, security.GatewayJoinTokenFileName} {
 		token, err := os.ReadFile(filepath.Join(c.Directory, "credentials", name))
 		require.NoError(t, err)

@@ -148,7 +148,9 @@ func (s *nodeSet) checkGrant(ctx context.Context, u *user) error {
 	var lookups errgroup.Group
 	key := &api.Key{ID: u.KeyID}
 	for _, member := range s.gateway.GetGroup(u.Allocation.ID.Group).Members {
-		lookups.Go(func() error { return s.getNode(member.Node).AuthorizeKey(ctx, key, u.Allocation.ID, api.AccessWrite) })
+		lookups.Go(func() error {
+			return s.getNode(member.Node).AuthorizeKey(ctx, key, api.Permission{Allocation: u.Allocation.ID, Access: api.AccessWrite})
+		})
 	}
 	return lookups.Wait()
 }
@@ -166,7 +168,7 @@ func (s *nodeSet) runLoad(ctx context.Context, users []user, lookups *latencyRec
 			member := s.getNode(s.gateway.GetGroup(u.Allocation.ID.Group).Members[rand.IntN(cluster.MemberCount)].Node)
 			member.NotifyPosition(member.disk.position.Add(1))
 			authorize := func(ctx context.Context) error {
-				return member.AuthorizeKey(ctx, &api.Key{ID: u.KeyID}, u.Allocation.ID, api.AccessWrite)
+				return member.AuthorizeKey(ctx, &api.Key{ID: u.KeyID}, api.Permission{Allocation: u.Allocation.ID, Access: api.AccessWrite})
 			}
 			if checkCount++; authorize(canceled) != nil {
 				checks.Go(func() { lookups.recordResult(dueTime, authorize(context.WithoutCancel(ctx))) })

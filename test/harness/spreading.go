@@ -103,8 +103,8 @@ func (s *SpreadCluster) RequireSmallFilesStayLocal() {
 
 // CheckGrants requires that a grant on Film also reaches its spread content.
 func (s *SpreadCluster) CheckGrants() {
-	openFilm := func(access client.Access) *client.Allocation {
-		key, err := s.NewClient().CreateKey(s.t.Context(), client.KeyOptions{Grants: map[string]client.Access{"film": access}})
+	openFilm := func(target string, access client.Access) *client.Allocation {
+		key, err := s.NewClient().CreateKey(s.t.Context(), client.KeyOptions{Grants: map[string]client.Access{target: access}})
 		require.NoError(s.t, err)
 		config := s.GetClientConfig()
 		config.AccessKey, config.SecretKey = key.ID, key.Secret
@@ -113,14 +113,19 @@ func (s *SpreadCluster) CheckGrants() {
 		s.t.Cleanup(func() { _ = connection.Close() })
 		return connection.Allocation("film")
 	}
-	writer := openFilm(client.AccessWrite)
-	s.PutRemoteFile("user", func(path string, content []byte, _ bool) error {
-		_, err := writer.PutBytes(s.t.Context(), path, content, client.PutOptions{})
-		return err
-	})
-	content, _, err := openFilm(client.AccessRead).Get(s.t.Context(), "user")
-	require.NoError(s.t, err)
-	RequireContent(s.t, s.Files["user"], content, "the file of the user")
+	const path = "user"
+	for _, target := range []string{"film", "f*"} {
+		_, err := s.Film.Delete(s.t.Context(), path, client.DeleteOptions{IgnoreMissing: true})
+		require.NoError(s.t, err)
+		writer := openFilm(target, client.AccessWrite)
+		s.PutRemoteFile(path, func(path string, content []byte, _ bool) error {
+			_, err := writer.PutBytes(s.t.Context(), path, content, client.PutOptions{})
+			return err
+		})
+		content, _, err := openFilm(target, client.AccessRead).Get(s.t.Context(), path)
+		require.NoError(s.t, err)
+		RequireContent(s.t, s.Files[path], content, "the file of the user")
+	}
 }
 
 // CopyRangeAsPart stores bytes from start to end of source, in the allocation "film", as the only part of target.

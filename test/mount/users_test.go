@@ -27,6 +27,7 @@ func TestPrivilegedSetups(t *testing.T) {
 	requireRoot(t)
 	c := startCluster(t)
 	t.Run("Model", func(t *testing.T) { testModel(t, c) })
+	t.Run("KeyKinds", func(t *testing.T) { testEachKindOfKey(t, c) })
 	runSubtests(t, c, map[string]func(*testing.T, *fixture){
 		"TwoUsers": testTwoUsers, "FullCacheDisk": testFullCacheDisk, "Samba": testSamba, "EvictedAllocation": testEvictedAllocation,
 		"EditOfOneUser": testEditOfOneUser, "SaveByAnotherUser": testSaveByAnotherUser,

@@ -7,6 +7,12 @@ const hiddenHistoryTest = "internal/node/node.TestMemberHidesWhatPrecedesTheGran
 var _ = registerMutants([]mutant{
 	{"read-below-the-grant", hiddenHistoryTest, []edit{{"replication/history/answer.go", "q.query.Version < q.query.OldestVersion", "false"}}},
 	{"batches-below-the-grant", hiddenHistoryTest, []edit{{"replication/replica/read.go", " || version < request.OldestVersion", ""}}},
+	{"pattern-reaches-earlier-versions", "internal/controlplane/api.TestPatternReachesOnlyChosenNamesAndLaterVersions", []edit{
+		{"controlplane/api/permission.go", "entry.ID.Serial > grant.LastSerial", "true"},
+	}},
+	{"role-passes-for-a-key", "internal/controlplane/api.TestChangeOfARoleCostsOneLookupForAllItsKeys", []edit{
+		{"base/security/access_key.go", "strings.HasPrefix(id, roleIDPrefix)", "strings.HasPrefix(id, `-`)"},
+	}},
 	{"straggler-answers-below-the-grant", hiddenHistoryTest, []edit{
 		{"replication/replica/read.go", " || reply.AnswerVersion < request.Query.OldestVersion", ""},
 	}},

@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 	{"key-of-an-image-lasts", imageKeysTest, []edit{{"controlplane/recovery/submissions.go", "hasBegun && precedesFirstNode(t)", "false"}}},
 	{"valid-key-of-an-image-is-revoked", imageKeysTest, []edit{{provisionalKeysFile, "record.Serial < stored.Serial", "false"}}},
 	{"unverified-state-denies-grants", "internal/controlplane/server.TestOutdatedNodesDenyNoAcknowledgedGrant", []edit{
-		{"controlplane/api/keys.go", "key != nil && key.MayLackGrants", "false"},
+		{"controlplane/api/authorization.go", "key != nil && key.MayLackGrants", "false"},
 	}},
 	{"adoption-is-undone", "internal/controlplane/recovery.TestAdoptionIsRecoveredInAnyOrder", []edit{
 		{"controlplane/recovery/catalog.go", "entry.NameSerial != stored.NameSerial", "false"},

@@ -10,11 +10,16 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 )
 
+const roleIDPrefix = "OSR"
+
 var (
-	accessKeyIDPattern = regexp.MustCompile(`^OSK[A-Z2-7]{17}$`)
-	secretPattern      = regexp.MustCompile(`^[A-Za-z0-9_-]{40}$`)
+	accessKeyIDPattern    = regexp.MustCompile(`^OSK[A-Z2-7]{17}$`)
+	roleIDPattern         = regexp.MustCompile(`^` + roleIDPrefix + `[A-Z2-7]{17}$`)
+	embeddedSecretPattern = regexp.MustCompile(`[A-Za-z0-9_-]{32}`)
+	secretPattern         = regexp.MustCompile(`^[A-Za-z0-9_-]{40}$`)
 )
 
 // AccessKey is a user's credential, for SigV4 and for mutual TLS.
@@ -30,6 +35,18 @@ func GenerateAccessKey() AccessKey {
 
 // IsAccessKeyID reports whether id has the format that GenerateAccessKey produces.
 func IsAccessKeyID(id string) bool { return accessKeyIDPattern.MatchString(id) }
+
+// GenerateRoleID returns a random ID that no access key can have.
+func GenerateRoleID() string { return roleIDPrefix + rand.Text()[:17] }
+
+// IsRoleID reports whether id has the format that GenerateRoleID produces.
+func IsRoleID(id string) bool { return roleIDPattern.MatchString(id) }
+
+// HasRolePrefix is a cheap IsRoleID for a caller that only tells the IDs of roles from those of keys.
+func HasRolePrefix(id string) bool { return strings.HasPrefix(id, roleIDPrefix) }
+
+// ContainsSecret reports whether text may have most of a secret, so that no message should quote it.
+func ContainsSecret(text string) bool { return embeddedSecretPattern.MatchString(text) }
 
 // Validate checks the format of both fields.
 func (k AccessKey) Validate() error {

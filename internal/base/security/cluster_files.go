@@ -130,6 +130,10 @@ func LoadControllerSecrets(path string) (*ControllerSecrets, error) {
 	if err := errors.Join(keyErr, tokenErr, gatewayTokenErr, file.AdminKey.Validate()); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
+	// The stored access keys are encrypted under privateKey, and with another one they would look damaged.
+	if !GetPublicKey(privateKey).Equal(certificate.PublicKey) {
+		return nil, fmt.Errorf("read %s: certificate_authority_key is not the key of certificate_authority", path)
+	}
 	return &ControllerSecrets{
 		Authority: &Authority{certificate, privateKey}, JoinToken: token, GatewayJoinToken: gatewayToken, AdminKey: file.AdminKey,
 	}, nil

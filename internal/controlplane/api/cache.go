@@ -69,6 +69,18 @@ func (c *cache[Value]) getCached(name string) *Value {
 	return value
 }
 
+// getCachedOrExpired returns nil on a miss. It never blocks.
+func (c *cache[Value]) getCachedOrExpired(name string) *Value {
+	if value := c.getCached(name); value != nil {
+		return value
+	}
+	stored, _ := c.expiredValues.Load(name)
+	if value, isExpired := stored.(*Value); isExpired {
+		return value
+	}
+	return c.getCached(name) // A lookup may have moved the value between the two reads.
+}
+
 func (c *cache[Value]) get(ctx context.Context, name string) (*Value, error) {
 	if value := c.getCached(name); value != nil {
 		return value, nil

@@ -28,8 +28,7 @@ func (c *Client) ResolveAllocation(ctx context.Context, name string) (Allocation
 
 // HasCachedAllocation reports whether ResolveAllocation of name needs no controller. The allocation may be deleted since.
 func (c *Client) HasCachedAllocation(name string) bool {
-	_, isExpired := c.allocations.expiredValues.Load(name)
-	return isExpired || c.allocations.getCached(name) != nil
+	return c.allocations.getCachedOrExpired(name) != nil
 }
 
 // ReloadAllocation is ResolveAllocation that asks the controllers. If they are unavailable, the cached entry remains.

@@ -66,7 +66,9 @@ type Client struct {
 	supersededCause error
 
 	allocations *cache[Allocation]
+	// keys has the records of keys and roles. owners has the results of FindOwnerEndpoint, by formatOwnerKey.
 	keys        *cache[Key]
+	owners      *cache[Allocation]
 	revocations peerRevocations
 }
 
@@ -85,6 +87,7 @@ func newClient(config Config) (*Client, error) {
 	c.subscriber = newSubscriber(config.FollowsWholeMap || config.Credentials.Self.Role != security.RoleAccessKey)
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)
 	c.keys = newCache(c.lifetime, c.fetchKey)
+	c.owners = newCache(c.lifetime, c.fetchOwner)
 	c.keys.outdated = newOutdatedValues[Key]()
 	c.workers.Go(c.keys.runReloads)
 	return c, nil

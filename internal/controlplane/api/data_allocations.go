@@ -47,8 +47,14 @@ func (a *Allocation) FindOwner() (owner cluster.AllocationID, isFound bool) {
 	if !IsDataName(a.Name) {
 		return owner, false
 	}
-	_, err := fmt.Sscanf(a.Name, dataNamePrefix+"%d.%d.%d@", &owner.Group, &owner.CreationEpoch, &owner.Serial)
+	owner, err := scanAllocationID(a.Name[len(dataNamePrefix):])
 	return owner, err == nil && a.Name == MakeDataName(owner, a.ID)
+}
+
+// scanAllocationID parses the start of text.
+func scanAllocationID(text string) (id cluster.AllocationID, err error) {
+	_, err = fmt.Sscanf(text, "%d.%d.%d", &id.Group, &id.CreationEpoch, &id.Serial)
+	return id, err
 }
 
 // LostBlobs names blobs of Owner that a data allocation cannot rebuild, by their paths there.

@@ -187,6 +187,9 @@ func (c *Client) applySubscribedDelta(delta *MapDelta, subscriptionSize int) (is
 		c.keys.clear()
 		c.mustClearAllocations = true
 	}
+	if delta.ClearCaches || delta.HasRenames {
+		c.owners.expireAll()
+	}
 	// Recovering controllers cannot resolve every name yet. The cached ones stay usable, since members report a deleted ID.
 	if c.mustClearAllocations && !delta.IsRecovering {
 		c.allocations.expireAll()

@@ -12,7 +12,7 @@ import (
 func TestClientKeepsItsNamesAndLaterGroupsUntilARecoveryEnds(t *testing.T) {
 	failLookup := func(context.Context, string) (*Allocation, error) { return nil, ErrUnavailable }
 	c := &Client{transport: &transport{}, allocations: newCache(t.Context(), failLookup), keys: newCache[Key](t.Context(), nil)}
-	c.subscriber = newSubscriber(true)
+	c.subscriber, c.owners = newSubscriber(true), newCache(t.Context(), failLookup)
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.applyDelta(&MapDelta{ChangeSerial: 1, IsFull: true, Groups: []*cluster.Group{{ID: 1, Epoch: 5}, {ID: 2, Epoch: 1}}})
 	c.allocations.values.Store("film", &Allocation{Name: "film"})

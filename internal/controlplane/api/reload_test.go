@@ -62,7 +62,7 @@ func TestClearedKeysAreReloadedAfterAnOutage(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NotNil(t, c.keys.getCached("valid"))
 		require.Nil(t, c.keys.getLastKnown("revoked"))
-		require.ErrorIs(t, c.AuthorizeKey(t.Context(), revoked, cluster.AllocationID{}, AccessRead), ErrPermission)
+		require.ErrorIs(t, c.AuthorizeKey(t.Context(), revoked, Permission{Access: AccessRead}), ErrPermission)
 	})
 }
 
@@ -94,11 +94,11 @@ func TestNameWithoutAGrantIsNotLookedUp(t *testing.T) {
 			return &film, nil
 		})
 		beforeGrant := &Key{ID: "editor"}
-		_, err := c.ResolveGrantedAllocation(t.Context(), beforeGrant, "other", AccessRead)
+		err := c.ResolveGrantedAllocation(t.Context(), beforeGrant, &Permission{Name: "other", Access: AccessRead})
 		require.ErrorIs(t, err, ErrPermission)
-		_, err = c.ResolveGrantedAllocation(t.Context(), beforeGrant, film.Name, AccessRead)
+		err = c.ResolveGrantedAllocation(t.Context(), beforeGrant, &Permission{Name: film.Name, Access: AccessRead})
 		require.NoError(t, err)
-		_, err = c.ResolveGrantedAllocation(t.Context(), beforeGrant, film.Name, AccessWrite)
+		err = c.ResolveGrantedAllocation(t.Context(), beforeGrant, &Permission{Name: film.Name, Access: AccessWrite})
 		require.ErrorIs(t, err, ErrPermission)
 		require.Equal(t, []string{film.Name}, fetchedNames)
 	})

@@ -23,7 +23,7 @@ import (
 func newSubscribedClient(t *testing.T) *Client {
 	c := &Client{
 		transport: &transport{}, allocations: newCache[Allocation](t.Context(), nil), keys: newCache[Key](t.Context(), nil),
-		subscriber: newSubscriber(false),
+		subscriber: newSubscriber(false), owners: newCache[Allocation](t.Context(), nil),
 	}
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	return c

@@ -4,22 +4,14 @@ package api
 
 import (
 	"cmp"
-	"log/slog"
-	"math"
 	"regexp"
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/security"
-	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// Limits of the API.
-const (
-	MaxPageSize   = 10000
-	MaxGrantCount = 10000
-)
+// MaxPageSize bounds a page of a listing.
+const MaxPageSize = 10000
 
 // AuditMessage is the message of each line of the audit log. Operators filter by it, so it never changes.
 const AuditMessage = "administrative action"
@@ -45,113 +37,6 @@ type Allocation struct {
 	PredecessorSerial uint64 `json:"predecessor_serial,omitempty"`
 }
 
-// Access is a level of permission on an allocation.
-type Access string
-
-// The access levels. AccessWrite includes AccessRead.
-const (
-	// AccessNone removes a grant in Client.UpdateKey.
-	AccessNone  Access = "none"
-	AccessRead  Access = "read"
-	AccessWrite Access = "write"
-)
-
-// Grant permits access to one allocation. It is bound to the ID, so it does not
-// extend to a later allocation of the same name.
-type Grant struct {
-	Name       string               `json:"name"`
-	Allocation cluster.AllocationID `json:"allocation"`
-	Access     Access               `json:"access"`
-	// OldestVersion was current when the grant was given. Earlier versions need Key.History.
-	OldestVersion uint64 `json:"oldest_version,omitempty"`
-}
-
-// Key is the controllers' record of an access key. A published Key is immutable.
-type Key struct {
-	ID string `json:"access_key"`
-	// Secret is set only in the result of CreateKey, and for gateways.
-	Secret    security.Secret `json:"secret_key,omitempty"`
-	PublicKey []byte          `json:"public_key"`
-	// Name is a label, and need not be unique.
-	Name string `json:"name"`
-	// Admin permits everything on every allocation, and administration of the cluster.
-	Admin bool `json:"admin"`
-	// History lets the grants reach every retained version.
-	History bool `json:"history,omitempty"`
-	// Grants is sorted by allocation ID.
-	Grants    []Grant   `json:"grants"`
-	CreatedAt time.Time `json:"created_at"`
-	// ReductionCount is the number of changes by which the key has lost access.
-	ReductionCount uint64 `json:"reduction_count,omitempty"`
-	// MayLackGrants is set only in the answer to a lookup, while the controllers have heard too few nodes to know every grant.
-	MayLackGrants bool `json:"may_lack_grants,omitempty"`
-}
-
-// LogValue implements slog.LogValuer. Without it, slog's JSON handler would encode the secret.
-func (k Key) LogValue() slog.Value {
-	type keyFields Key
-	k.Secret = security.RedactSecret(k.Secret)
-	return slog.AnyValue(keyFields(k))
-}
-
-// HasGrantOnName reports whether one of the key's grants has this name. That grant may be on a deleted allocation.
-func HasGrantOnName(k *Key, name string) bool {
-	return slices.ContainsFunc(k.Grants, func(grant Grant) bool { return grant.Name == name })
-}
-
-// Allows reports whether the key has at least this access to the allocation.
-func (k *Key) Allows(allocation cluster.AllocationID, access Access) bool {
-	if k.Admin {
-		return true
-	}
-	grant := k.findGrant(allocation)
-	return grant != nil && (grant.Access == AccessWrite || access == AccessRead)
-}
-
-// noRights reaches no version. The value leaves room for the version after it.
-var noRights = history.Rights{IsUser: true, OldestVersion: math.MaxInt64}
-
-// GetKeyRights returns the limits of the key's grant on the allocation.
-// Like IsKeyHolder, it is no method, because package client exports Key.
-func GetKeyRights(k *Key, allocation cluster.AllocationID) history.Rights {
-	if k.Admin {
-		return history.Rights{}
-	}
-	switch grant := k.findGrant(allocation); {
-	case grant == nil:
-		return noRights
-	case k.History && !IsDataName(grant.Name):
-		return history.Rights{IsUser: true, Author: k.ID}
-	default:
-		return history.Rights{IsUser: true, OldestVersion: grant.OldestVersion, MayLackHistory: k.MayLackGrants, Author: k.ID}
-	}
-}
-
-func (k *Key) findGrant(allocation cluster.AllocationID) *Grant {
-	index, isFound := slices.BinarySearchFunc(k.Grants, allocation, func(grant Grant, id cluster.AllocationID) int {
-		return grant.Allocation.Compare(id)
-	})
-	if !isFound {
-		return nil
-	}
-	return &k.Grants[index]
-}
-
-// IsKeyHolder reports whether peer proved possession of the key's secret.
-func IsKeyHolder(k *Key, peer security.Peer) bool {
-	return peer.Role == security.RoleAccessKey && peer.Name == k.ID && string(peer.PublicKey[:]) == string(k.PublicKey)
-}
-
-// KeyOptions describes a new key.
-type KeyOptions struct {
-	Name  string `json:"name"`
-	Admin bool   `json:"admin"`
-	// History lets the grants reach the versions from before they were given.
-	History bool `json:"history,omitempty"`
-	// Grants maps the names of existing allocations to access levels.
-	Grants map[string]Access `json:"grants"`
-}
-
 // AllocationQuery selects a page of the catalog, in order of name.
 type AllocationQuery struct {
 	Prefix string `json:"prefix,omitempty"`
@@ -168,6 +53,8 @@ type AllocationQuery struct {
 
 // KeyQuery selects a page of keys, in order of ID.
 type KeyQuery struct {
+	// Name, if set, selects those with this name. A controller of release 0.2.0 ignores it.
+	Name  string `json:"name,omitempty"`
 	After string `json:"after,omitempty"`
 	// Limit defaults to, and is at most, MaxPageSize.
 	Limit int `json:"limit,omitempty"`

@@ -190,6 +190,8 @@ type MapDelta struct {
 	ClearCaches        bool     `json:"clear_caches,omitempty"`
 	DeletedAllocations []string `json:"deleted_allocations,omitempty"`
 	ChangedKeys        []string `json:"changed_keys,omitempty"`
+	// HasRenames means that a recovery or an adoption has given an allocation another name.
+	HasRenames bool `json:"has_renames,omitempty"`
 	// ReportRequests is in order of round.
 	ReportRequests []*ReportRequest `json:"report_requests,omitempty"`
 }
@@ -206,7 +208,7 @@ func (d *MapDelta) HasMapChanges() bool {
 
 // IsEmpty reports whether the delta only advances the revision.
 func (d *MapDelta) IsEmpty() bool {
-	return !d.HasMapChanges() && !d.ClearCaches && len(d.DeletedAllocations)+len(d.ChangedKeys)+len(d.ReportRequests) == 0
+	return !d.HasMapChanges() && !d.ClearCaches && !d.HasRenames && len(d.DeletedAllocations)+len(d.ChangedKeys)+len(d.ReportRequests) == 0
 }
 
 // AllocationCreation adds a name to the catalog.
@@ -224,13 +226,19 @@ type KeyCreation struct {
 }
 
 // GrantVersions maps the name of an allocation to the Grant.OldestVersion of a new grant on it.
+// A pattern is in the map, with any value, if all allocations that matched it before the request are.
 type GrantVersions = map[string]uint64
 
-// GrantUpdate changes the grants of one key on the named allocations.
+// GrantUpdate changes one key or role. It keeps the grants on other targets.
 type GrantUpdate struct {
 	KeyID    string            `json:"access_key"`
 	Grants   map[string]Access `json:"grants"`
 	Versions GrantVersions     `json:"versions,omitempty"`
 	// History, unless it is nil, sets Key.History.
 	History *bool `json:"history,omitempty"`
+	// ExpiresAt, unless it is nil, sets Key.ExpiresAt.
+	ExpiresAt *time.Time `json:"expires_at,omitempty"`
+	// AddedRoles and RemovedRoles have names or IDs.
+	AddedRoles   []string `json:"added_roles,omitempty"`
+	RemovedRoles []string `json:"removed_roles,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -24,12 +25,13 @@ type Backup struct {
 	FormatVersion int       `json:"format_version"`
 	ClusterID     string    `json:"cluster_id"`
 	CreatedAt     time.Time `json:"created_at"`
-	// Records has every key of etcd at Revision.
+	// Records has every key of etcd at Revision, in its stored form.
 	Revision int64                      `json:"revision"`
 	Records  map[string]json.RawMessage `json:"records"`
 
 	// checksum identifies the file that the backup was read from.
-	checksum string
+	checksum     string
+	recordCipher cipher.AEAD
 }
 
 // ReadBackup returns all records of the database.
@@ -38,7 +40,10 @@ func (m *Member) ReadBackup(ctx context.Context) (*Backup, error) {
 	if err != nil {
 		return nil, api.NewError(api.ErrUnavailable, "read from etcd: %v", err)
 	}
-	result := &Backup{FormatVersion: state.FormatVersion, Revision: response.Header.Revision, Records: map[string]json.RawMessage{}}
+	result := &Backup{
+		FormatVersion: state.FormatVersion, Revision: response.Header.Revision, Records: map[string]json.RawMessage{},
+		recordCipher: m.recordCipher,
+	}
 	for _, record := range response.Kvs {
 		result.Records[string(record.Key)] = record.Value
 	}
@@ -46,7 +51,7 @@ func (m *Member) ReadBackup(ctx context.Context) (*Backup, error) {
 }
 
 // LoadBackup returns a backup only if all its records decode.
-func LoadBackup(path, clusterID string) (*Backup, error) {
+func LoadBackup(path, clusterID string, recordCipher cipher.AEAD) (*Backup, error) {
 	compressed, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -63,7 +68,7 @@ func LoadBackup(path, clusterID string) (*Backup, error) {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	checksum := sha256.Sum256(content)
-	loaded := &Backup{checksum: hex.EncodeToString(checksum[:])}
+	loaded := &Backup{checksum: hex.EncodeToString(checksum[:]), recordCipher: recordCipher}
 	if json.Unmarshal(content, loaded) != nil || loaded.Records[state.HeaderKey] == nil {
 		return nil, fmt.Errorf("%s is not a file of `ostraka cluster backup`", path)
 	}
@@ -81,7 +86,7 @@ func LoadBackup(path, clusterID string) (*Backup, error) {
 func (b *Backup) DecodeState() (*state.State, error) {
 	decoded := state.NewState()
 	for key, value := range b.Records {
-		if err := decoded.ApplyRecord(key, value, b.Revision); err != nil {
+		if err := applyStoredRecord(decoded, b.recordCipher, key, value, b.Revision); err != nil {
 			return nil, fmt.Errorf("decode record %q: %w", key, err)
 		}
 	}

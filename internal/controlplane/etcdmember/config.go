@@ -2,6 +2,7 @@ package etcdmember
 
 import (
 	"cmp"
+	"crypto/cipher"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -29,6 +30,8 @@ type Config struct {
 	IsSoleSurvivor bool
 	// RestoreFrom, if set, is the backup from which controllers with empty data directories start.
 	RestoreFrom string
+	// RecordCipher encrypts the secrets of access keys in etcd and in backups. It is that of the cluster's security.Authority.
+	RecordCipher cipher.AEAD
 	// DatabaseQuota is the size in bytes at which the database refuses changes. The default is DefaultDatabaseQuota.
 	DatabaseQuota int64
 	// DashboardCertificate, if set, is checked for the status.

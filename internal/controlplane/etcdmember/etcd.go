@@ -2,6 +2,7 @@ package etcdmember
 
 import (
 	"context"
+	"crypto/cipher"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type Member struct {
 	client               *clientv3.Client
 	peerHandler          http.Handler
 	positions            *PositionFile
+	recordCipher         cipher.AEAD
 	isStarted, isClosing atomic.Bool
 	// waitingSince is the time since which monitorProgress has waited for a read, or nil.
 	waitingSince atomic.Pointer[time.Time]
@@ -47,7 +49,7 @@ type Member struct {
 var ErrDamaged = errors.New("data directory is damaged")
 
 func startEtcd(etcdConfig *embed.Config, config *Config, positions *PositionFile) (*Member, error) {
-	member := &Member{positions: positions, halted: make(chan struct{})}
+	member := &Member{positions: positions, recordCipher: config.RecordCipher, halted: make(chan struct{})}
 	etcdLogger := member.newLogger(config.Logger)
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger)
 	started := make(chan error, 1)

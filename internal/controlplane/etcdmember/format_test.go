@@ -13,7 +13,7 @@ import (
 
 func TestNewerHeaderIsRefusedBeforeOtherRecords(t *testing.T) {
 	newerHeader := []byte(`{"format_version":99,"last_node_id":"text"}`)
-	_, err := decodeState(&clientv3.GetResponse{Kvs: []*mvccpb.KeyValue{
+	_, err := NewMirror(new(Member)).decodeState(&clientv3.GetResponse{Kvs: []*mvccpb.KeyValue{
 		{Key: []byte("account/1"), Value: []byte("{}")}, {Key: []byte(state.HeaderKey), Value: newerHeader},
 	}}, 1)
 	require.ErrorIs(t, err, security.ErrNewerFormat)

@@ -105,7 +105,7 @@ func (m *Mirror) applyEvents(events []*clientv3.Event) error {
 	m.Mutex.Lock()
 	defer m.Mutex.Unlock()
 	previousRevision := m.State.Revision
-	if err := applyEvents(m.State, events); err != nil {
+	if err := m.applyRecords(m.State, events); err != nil {
 		return err
 	}
 	if err := m.State.Checksum.VerifyRecords(); err != nil {

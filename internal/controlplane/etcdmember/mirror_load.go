@@ -51,7 +51,7 @@ func (m *Mirror) readRevision(ctx context.Context, revision int64) (*state.State
 	if err != nil {
 		return nil, nil //nolint:nilerr // The error says nothing about the records.
 	}
-	return decodeState(response, revision)
+	return m.decodeState(response, revision)
 }
 
 // replayHistory reports whether it has advanced s, which may be nil, to an intact state of revision or later.
@@ -63,14 +63,14 @@ func (m *Mirror) replayHistory(ctx context.Context, s *state.State, revision int
 	defer cancel()
 	for history := m.Member.client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(s.Revision+1)); s.Revision < revision; {
 		// A compaction ends the watch.
-		if changes, isOpen := <-history; !isOpen || applyEvents(s, changes.Events) != nil {
+		if changes, isOpen := <-history; !isOpen || m.applyRecords(s, changes.Events) != nil {
 			return false
 		}
 	}
 	return s.Checksum.VerifyRecords() == nil
 }
 
-func decodeState(response *clientv3.GetResponse, revision int64) (*state.State, error) {
+func (m *Mirror) decodeState(response *clientv3.GetResponse, revision int64) (*state.State, error) {
 	// The header is not the first key, and its version explains why another record would not decode.
 	for _, record := range response.Kvs {
 		if string(record.Key) == state.HeaderKey {
@@ -81,7 +81,7 @@ func decodeState(response *clientv3.GetResponse, revision int64) (*state.State, 
 	}
 	loaded := state.NewState()
 	for _, record := range response.Kvs {
-		if err := applyRecord(loaded, record.Key, record.Value, record.ModRevision); err != nil {
+		if err := m.applyRecord(loaded, record.Key, record.Value, record.ModRevision); err != nil {
 			return nil, err
 		}
 	}
@@ -89,17 +89,17 @@ func decodeState(response *clientv3.GetResponse, revision int64) (*state.State, 
 	return loaded, nil
 }
 
-func applyEvents(s *state.State, events []*clientv3.Event) error {
+func (m *Mirror) applyRecords(s *state.State, events []*clientv3.Event) error {
 	for _, event := range events {
-		if err := applyRecord(s, event.Kv.Key, event.Kv.Value, event.Kv.ModRevision); err != nil {
+		if err := m.applyRecord(s, event.Kv.Key, event.Kv.Value, event.Kv.ModRevision); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func applyRecord(s *state.State, key, value []byte, revision int64) error {
-	if err := s.ApplyRecord(string(key), value, revision); err != nil {
+func (m *Mirror) applyRecord(s *state.State, key, value []byte, revision int64) error {
+	if err := applyStoredRecord(s, m.Member.recordCipher, string(key), value, revision); err != nil {
 		return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", key, err))
 	}
 	return nil

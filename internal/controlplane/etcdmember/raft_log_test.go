@@ -12,6 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -31,7 +32,7 @@ func TestLargeTransactionCountsAsSeveralRaftEntries(t *testing.T) {
 	require.NoError(t, err)
 	defer member.Close()
 	stored := NewMirror(member)
-	stateWriter := NewWriter(stored, security.GenerateAccessKey())
+	stateWriter := NewWriter(stored, security.GenerateAccessKey(), func(context.Context) wire.Version { return 0 })
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks errgroup.Group
 	defer func() {

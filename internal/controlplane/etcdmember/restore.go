@@ -22,7 +22,7 @@ func prepareRestore(config *Config, file *PositionFile, clusterID string, hasPee
 		return nil, fmt.Errorf("--restore-from needs an empty data directory, and %s has state; empty it on every controller, or drop the option",
 			config.DataDirectory)
 	}
-	source, err := LoadBackup(config.RestoreFrom, clusterID)
+	source, err := LoadBackup(config.RestoreFrom, clusterID, config.RecordCipher)
 	if err != nil && isEmpty && hasPeerWithState {
 		config.Logger.Warn("ignoring --restore-from, because another controller has a state", "error", err)
 		return nil, file.Update(func(own *Positions) { own.WasRestored = true })

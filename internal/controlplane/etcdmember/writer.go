@@ -35,7 +35,9 @@ type operation struct {
 type Writer struct {
 	mirror   *Mirror
 	adminKey security.AccessKey
-	queue    chan *operation
+	// findControllerVersion returns the highest version that all controllers are known to support.
+	findControllerVersion func(context.Context) wire.Version
+	queue                 chan *operation
 
 	// planner describes the state whose header has plannerRevision.
 	planner         *placement.Planner
@@ -45,8 +47,10 @@ type Writer struct {
 }
 
 // NewWriter returns a writer that stores adminKey with the first write of a new cluster.
-func NewWriter(mirror *Mirror, adminKey security.AccessKey) *Writer {
-	return &Writer{mirror: mirror, adminKey: adminKey, queue: make(chan *operation, maxBatchOperations)}
+func NewWriter(mirror *Mirror, adminKey security.AccessKey, findControllerVersion func(context.Context) wire.Version) *Writer {
+	return &Writer{
+		mirror: mirror, adminKey: adminKey, findControllerVersion: findControllerVersion, queue: make(chan *operation, maxBatchOperations),
+	}
 }
 
 // IsInitialized reports whether the state has a header.
@@ -132,6 +136,7 @@ func (w *Writer) commitBatch(ctx context.Context, batch []*operation) []*operati
 	t, appliedCount := w.applyOperations(w.mirror.State, batch)
 	w.mirror.Mutex.RUnlock()
 
+	w.sealWrites(ctx, t)
 	isCommitted, err := w.commit(ctx, t, baseRevision)
 	if err != nil {
 		failOperations(batch, api.NewError(api.ErrOutcomeUnknown, "commit to etcd: %v", err))
@@ -163,6 +168,7 @@ func (w *Writer) applyOperations(base *state.State, batch []*operation) (t *stat
 	for ; appliedCount < len(batch) && t.ByteCount < state.MaxBatchBytes; appliedCount++ {
 		batch[appliedCount].err = batch[appliedCount].apply(t)
 	}
+	rewriteOutdatedSecrets(t)
 	if len(t.Writes) > 0 {
 		t.PutHeaderWithChecksum()
 	}

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -13,10 +12,23 @@ import (
 
 const findingGrantsWithdrawn api.FindingKind = "grants_withdrawn"
 
-// IsAccessReduced reports whether updated lacks something that previous permits.
+// IsAccessReduced reports whether updated lacks something that previous permits, now or later. Both are stored records.
 func IsAccessReduced(previous, updated *api.Key) bool {
-	isReduced := func(grant api.Grant) bool { return !updated.Allows(grant.Allocation, grant.Access) }
-	return slices.ContainsFunc(previous.Grants, isReduced) || (previous.History && !updated.History)
+	if !updated.ExpiresAt.IsZero() && (previous.ExpiresAt.IsZero() || updated.ExpiresAt.Before(previous.ExpiresAt)) {
+		return true
+	}
+	isGrantReduced := func(grant api.Grant) bool {
+		return !api.Permission{Allocation: grant.Allocation, Access: grant.Access, Scope: api.Scope{Path: grant.Prefix}}.IsGrantedTo(updated)
+	}
+	isPatternReduced := func(grant api.PatternGrant) bool {
+		return !slices.ContainsFunc(updated.PatternGrants, func(other api.PatternGrant) bool {
+			return other.Pattern == grant.Pattern && other.Prefix == grant.Prefix && api.IncludesAccess(other.Access, grant.Access)
+		})
+	}
+	isRoleRemoved := func(role api.RoleReference) bool { return !api.DependsOnRecord(updated, role.ID) }
+	return !updated.Admin && (slices.ContainsFunc(previous.Grants, isGrantReduced) ||
+		slices.ContainsFunc(previous.PrefixGrants, isGrantReduced) || slices.ContainsFunc(previous.PatternGrants, isPatternReduced) ||
+		slices.ContainsFunc(previous.Roles, isRoleRemoved) || (previous.History && !updated.History))
 }
 
 func mergeReductionCount(t *state.Transaction, id string, recordedCount uint64) {
@@ -25,25 +37,33 @@ func mergeReductionCount(t *state.Transaction, id string, recordedCount uint64) 
 		return
 	}
 	updated := *stored
-	updated.WithdrawnGrants = slices.Concat(stored.WithdrawnGrants, stored.Grants)
-	updated.Grants, updated.History, updated.ReductionCount = []api.Grant{}, false, recordedCount
+	updated.WithdrawnGrants, updated.Grants = slices.Concat(stored.WithdrawnGrants, stored.Grants), []api.Grant{}
+	updated.WithdrawnRights = slices.Concat(stored.WithdrawnRights, api.FormatGrants(&updated.Key))
+	updated.PrefixGrants, updated.PatternGrants, updated.Roles = nil, nil, nil
+	updated.History, updated.ReductionCount = false, recordedCount
+	// An admin loses access only by an expiry, whose time the count does not tell.
+	if updated.Admin && t.Header.ClusterVersion >= api.RolesVersion && (updated.ExpiresAt.IsZero() || updated.ExpiresAt.After(t.Now)) {
+		updated.ExpiresAt, updated.WithdrawnRights = t.Now, append(updated.WithdrawnRights, "admin, by an expiry")
+	}
 	t.Keys.PutUnchanged(id, updated)
 }
 
 func listWithdrawnGrantFindings(s *state.State) (findings []api.Finding) {
 	s.Keys.Ascend(func(record *state.KeyRecord) bool {
-		if len(record.WithdrawnGrants) == 0 {
+		if len(record.WithdrawnGrants)+len(record.WithdrawnRights) == 0 {
 			return true
 		}
-		var grants []string
-		for _, grant := range record.WithdrawnGrants {
-			grants = append(grants, fmt.Sprintf("%s:%s", grant.Name, grant.Access))
-		}
-		findings = append(findings, api.Finding{
+		rights := slices.Concat(api.FormatGrants(&api.Key{Grants: record.WithdrawnGrants}), record.WithdrawnRights)
+		finding := api.Finding{
 			Kind: findingGrantsWithdrawn, Severity: api.HealthHealthy, Subject: "access key " + record.ID,
-			Description: "lost some access after the recovered state, so all its grants are withdrawn: " + api.FormatNames(grants),
-			NextStep:    "give back those that it should have with `ostraka key grant`, or revoke it",
-		})
+			Description: "lost some access after the recovered state, so all its grants are withdrawn: " + api.FormatNames(rights),
+			NextStep:    "give back those that it should have, and its expiry, with `ostraka key grant`, or revoke it",
+		}
+		if record.IsRole() {
+			finding.Subject = "role " + record.Name
+			finding.NextStep = "give back those that it should have, and its expiry, with `ostraka role grant`, or delete it"
+		}
+		findings = append(findings, finding)
 		return true
 	})
 	return findings

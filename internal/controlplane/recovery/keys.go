@@ -48,14 +48,16 @@ func isLaterKey(record, stored *state.KeyRecord) bool {
 }
 
 func mergeRevokedKey(t *state.Transaction, id string) {
-	if stored := cmp.Or(t.Keys.Get(id), &state.KeyRecord{Key: api.Key{ID: id}}); !stored.IsRevoked && security.IsAccessKeyID(id) {
+	if stored := cmp.Or(t.Keys.Get(id), &state.KeyRecord{Key: api.Key{ID: id}}); !stored.IsRevoked && isRecordID(id) {
 		t.RevokeKey(stored)
 	}
 }
 
-// CheckKeyCanBeDenied precedes the answer that a key is unknown or revoked. A lost change may have created one that has no record.
+func isRecordID(id string) bool { return security.IsAccessKeyID(id) || security.IsRoleID(id) }
+
+// CheckKeyCanBeDenied precedes the answer that a key or role is unknown or revoked. A lost change may have created one that has no record.
 func CheckKeyCanBeDenied(s *state.State, id string) error {
-	if s.GetKeyRecord(id) != nil || !security.IsAccessKeyID(id) {
+	if s.GetKeyRecord(id) != nil || !isRecordID(id) {
 		return nil
 	}
 	return DenyKey.CheckState(s)

@@ -37,7 +37,7 @@ func listIssuedKeys(t *state.Transaction) (records []*state.KeyRecord) {
 // markProvisionalKeys follows Begin in the same transaction. isImage means that the state has the origin of the nodes.
 func markProvisionalKeys(t *state.Transaction, isImage bool) {
 	t.Header.KeyMark = state.KeyMark{Serial: t.GetChangeSerial()}
-	for key := range t.Base.ScanKeys("") {
+	for key := range t.Base.ScanKeyRecords("") {
 		if isImage && key.Admin {
 			t.Header.KeyMark.AdminKeyIDs = append(t.Header.KeyMark.AdminKeyIDs, key.ID)
 		}

@@ -65,6 +65,11 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)
 	addRoute(c, mux, api.UpdateGrantsEndpoint, admins, leaderOnly, c.updateGrants)
 	addRoute(c, mux, api.RevokeKeyEndpoint, admins, leaderOnly, addSyncRound(c, revocationRecorders, c.revokeKey))
+	addRoute(c, mux, api.CreateRoleEndpoint, admins, leaderOnly, addSyncRound(c, creationRecorders, c.createRole))
+	addRoute(c, mux, api.UpdateRoleEndpoint, admins, leaderOnly, c.updateRole)
+	addRoute(c, mux, api.DeleteRoleEndpoint, admins, leaderOnly, addSyncRound(c, revocationRecorders, c.deleteRole))
+	addRoute(c, mux, api.ListRolesEndpoint, admins, linearizable, c.listRoles)
+	addRoute(c, mux, api.FindOwnerEndpoint, nodes|gateways, linearizable, c.findOwner)
 	addRoute(c, mux, api.ListNodesEndpoint, admins, leaderOnly, c.listNodes)
 	addRoute(c, mux, api.UsageEndpoint, admins|users, leaderOnly, c.listUsage)
 	addRoute(c, mux, api.DrainNodeEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.drainNode))
@@ -170,7 +175,7 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 		}
 	}
 	// This precedes the authentication, because an earlier state may lack the caller's key. A node's other requests lead to a recovery.
-	if peer.Role != security.RoleNode || r.URL.Path == api.GetKeyEndpoint.Path {
+	if peer.Role != security.RoleNode || r.URL.Path == api.GetKeyEndpoint.Path || r.URL.Path == api.FindOwnerEndpoint.Path {
 		if err := c.checkClientPosition(r); err != nil {
 			return caller{}, err
 		}

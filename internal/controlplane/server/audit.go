@@ -1,7 +1,10 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
@@ -40,12 +43,11 @@ func (c *controller) describeRequest(request any) []any {
 	case *api.JoinRequest:
 		return []any{"role", request.Role, "name", request.Name}
 	case *api.KeyCreation:
-		return []any{"access_key", request.ID, "name", request.Name, "admin", request.Admin, "history", request.History, "grants", request.Grants}
+		return describeCreation(request.ID, &request.KeyOptions)
+	case *api.RoleCreation:
+		return describeCreation(request.ID, &request.KeyOptions)
 	case *api.GrantUpdate:
-		if request.History != nil {
-			return []any{"access_key", describeKeyID(request.KeyID), "grants", request.Grants, "history", *request.History}
-		}
-		return []any{"access_key", describeKeyID(request.KeyID), "grants", request.Grants}
+		return describeGrantUpdate(request)
 	case *api.AllocationCreation:
 		return []any{"allocation", request.Name}
 	case *cluster.AllocationID:
@@ -71,4 +73,29 @@ func (c *controller) describeRequest(request any) []any {
 	default:
 		return nil
 	}
+}
+
+func describeCreation(id string, options *api.KeyOptions) []any {
+	update := api.MakeInitialUpdate(options, nil)
+	if update.KeyID = id; options.ExpiresAt.IsZero() {
+		update.ExpiresAt = nil
+	}
+	return slices.Insert(describeGrantUpdate(update), 2, []any{"name", options.Name, "admin", options.Admin}...)
+}
+
+func describeGrantUpdate(update *api.GrantUpdate) []any {
+	attributes := []any{"access_key", describeKeyID(update.KeyID), "grants", update.Grants}
+	if security.IsRoleID(update.KeyID) {
+		attributes[0] = "role_id"
+	}
+	if update.History != nil {
+		attributes = append(attributes, "history", *update.History)
+	}
+	if update.ExpiresAt != nil {
+		attributes = append(attributes, "expires_at", *update.ExpiresAt)
+	}
+	if len(update.AddedRoles)+len(update.RemovedRoles) > 0 {
+		attributes = append(attributes, "added_roles", update.AddedRoles, "removed_roles", update.RemovedRoles)
+	}
+	return attributes
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -19,7 +20,7 @@ type caller struct {
 	security.Peer
 	kind  audience
 	build cluster.Build
-	// key is set for admins and users.
+	// key is the effective key. It is set for admins and users.
 	key *api.Key
 }
 
@@ -45,7 +46,10 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 	case security.RoleAccessKey:
 		var key *api.Key
 		err := etcdmember.ReadState(c.mirror, func(s *state.State) error {
-			key = s.GetKey(peer.Name)
+			if key = s.GetEffectiveKey(peer.Name); key != nil && key.IsExpired() && api.IsKeyHolder(key, peer) {
+				// A lost change may have renewed the key.
+				return cmp.Or[error](recovery.DenyGrant.CheckState(s), api.NewError(api.ErrPermission, "%v", &api.ExpiredKeyError{Key: key}))
+			}
 			return recovery.CheckKeyCanBeDenied(s, peer.Name)
 		})
 		if err != nil {

@@ -90,8 +90,12 @@ func checkNameIsGranted(s *state.State, from caller, name string) error {
 	if record := s.GetAllocation(name); from.kind != users || (record != nil && from.maySee(s, record)) {
 		return nil
 	}
-	if err := (recovery.DenyName | recovery.DenyGrant).CheckState(s); err != nil || api.HasGrantOnName(from.key, name) {
+	if err := (recovery.DenyName | recovery.DenyGrant).CheckState(s); err != nil || api.HasGrantOnName(from.key, name, api.Scope{}) {
 		return err
+	}
+	if api.HasGrantOnName(from.key, name, api.Scope{IsAnyPath: true}) {
+		return api.NewError(api.ErrPermission, "access key %s has grants only on prefixes of allocation %.80q, and those work only through S3",
+			from.Name, name)
 	}
 	return api.NewError(api.ErrPermission, "allocation %.80q does not exist, or access key %s has no grant on it", name, from.Name)
 }
@@ -115,30 +119,29 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	}
 	var key *api.Key
 	if query.VisibleTo != "" {
-		key = s.GetKey(query.VisibleTo)
+		key = s.GetEffectiveKey(query.VisibleTo)
 		if key == nil {
 			return nil, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked", query.VisibleTo)
 		}
 	}
-	return collectPage(scanAllocations(s, query, key), query.Limit, func(allocation api.Allocation) string { return allocation.Name }), nil
+	return collectPage(from.scanAllocations(s, query, key), query.Limit, func(entry api.Allocation) string { return entry.Name }), nil
 }
 
 // scanAllocations iterates over the matches of query that key, if not nil, may read. Only the listing of one group has data allocations.
-func scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) iter.Seq[api.Allocation] {
+// A grant on a prefix counts only for a gateway, because it works only through S3.
+func (from caller) scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) iter.Seq[api.Allocation] {
 	return func(yield func(api.Allocation) bool) {
 		visit := func(record *state.AllocationRecord) bool {
 			isMatch := record.Name > query.After && strings.HasPrefix(record.Name, query.Prefix) &&
 				((query.Group == 0 && !api.IsDataName(record.Name)) || record.ID.Group == query.Group)
-			return !isMatch || yield(record.Allocation)
+			reading := api.Permission{Allocation: record.ID, Name: record.Name, Access: api.AccessRead}
+			reading.Scope.IsAnyPath = from.kind == gateways
+			return !isMatch || (key != nil && !reading.IsHeldBy(key)) || yield(record.Allocation)
 		}
 		var subset []*state.AllocationRecord
 		switch {
-		case key != nil && !key.Admin:
-			for _, grant := range key.Grants {
-				if record := s.GetAllocationByID(grant.Allocation); record != nil {
-					subset = append(subset, record)
-				}
-			}
+		case key != nil && !key.Admin && !api.HasPatterns(key):
+			subset = listGrantedAllocations(s, key)
 		case query.Group != 0:
 			subset = slices.Collect(maps.Values(s.AllocationsByGroup[query.Group]))
 		default:
@@ -146,8 +149,20 @@ func scanAllocations(s *state.State, query *api.AllocationQuery, key *api.Key) i
 			s.Allocations.AscendRange(state.NewAllocationPivot(max(query.After, query.Prefix)), state.NewAllocationPivot(query.Prefix+"\xff"), visit)
 		}
 		slices.SortFunc(subset, func(a, b *state.AllocationRecord) int { return strings.Compare(a.Name, b.Name) })
-		slices.Values(subset)(visit)
+		slices.Values(slices.Compact(subset))(visit)
 	}
+}
+
+// listGrantedAllocations omits the patterns of the effective key, and may repeat an allocation.
+func listGrantedAllocations(s *state.State, key *api.Key) (allocations []*state.AllocationRecord) {
+	for record := range api.ScanRecords(key) {
+		for _, grant := range slices.Concat(record.Grants, record.PrefixGrants) {
+			if allocation := s.GetAllocationByID(grant.Allocation); allocation != nil {
+				allocations = append(allocations, allocation)
+			}
+		}
+	}
+	return allocations
 }
 
 func collectPage[Item any](items iter.Seq[Item], limit int, getCursor func(Item) string) *api.Page[Item] {

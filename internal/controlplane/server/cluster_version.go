@@ -33,7 +33,8 @@ func findSupportedVersion(t *state.Transaction, controllerVersion wire.Version) 
 	return max(supported, t.Header.ClusterVersion)
 }
 
-// followClusterVersion records the version in the data directory, and sets that of a new cluster while this controller leads.
+// followClusterVersion records the version in the data directory.
+// While this controller leads, it also sets that of a new cluster, and converts the stored secrets.
 func (c *controller) followClusterVersion(ctx context.Context) error {
 	ticker := time.NewTicker(versionInterval)
 	defer ticker.Stop()
@@ -50,8 +51,14 @@ func (c *controller) followClusterVersion(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		if c.peers.CheckLeading() == nil && etcdmember.ReadState(c.mirror, awaitsFirstVersion) {
+		if c.peers.CheckLeading() != nil {
+			continue
+		}
+		if etcdmember.ReadState(c.mirror, awaitsFirstVersion) {
 			c.storeFirstVersion(ctx, findControllerVersion(c.peers.FetchReports(ctx)))
+		}
+		if err := c.writer.ConvertSecrets(ctx); err != nil && ctx.Err() == nil {
+			c.logger.Debug("cannot convert the stored secrets", "error", err)
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/health"
 	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // Config configures one controller.
@@ -99,14 +100,20 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if config.RecordCipher, err = secrets.Authority.NewRecordCipher(); err != nil {
+		return err
+	}
 	return etcdmember.Run(ctx, config.Config, credentials,
 		func(peers *etcdmember.PeerPort, mirror *etcdmember.Mirror, listener net.Listener) error {
 			c := &controller{
 				secrets: secrets, credentials: credentials, logger: config.Logger, member: mirror.Member, peers: peers, mirror: mirror,
-				writer: etcdmember.NewWriter(mirror, secrets.AdminKey), scans: newScanLimiter(),
+				scans:        newScanLimiter(),
 				replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter), trustedKeyID: config.TrustedKeyID,
 				maxWatchCount: config.maxWatchCount,
 			}
+			c.writer = etcdmember.NewWriter(mirror, secrets.AdminKey, func(ctx context.Context) wire.Version {
+				return findControllerVersion(peers.FetchReports(ctx))
+			})
 			c.health = health.NewMonitor(peers, mirror, c.writer, c.listFindings)
 			config.Monitor.SetSource(c)
 			return c.serve(ctx, listener)

@@ -42,11 +42,12 @@ func (from caller) addDataGrants(s *state.State, key api.Key) api.Key {
 	}
 	for _, grant := range key.Grants {
 		for _, record := range s.ListDataAllocations(grant.Allocation) {
-			// Any positive OldestVersion hides the whole history of a data allocation.
-			key.Grants = append(key.Grants, api.Grant{Name: record.Name, Allocation: record.ID, Access: grant.Access, OldestVersion: 1})
+			key.Grants = append(key.Grants, api.Grant{
+				Name: record.Name, Allocation: record.ID, Access: grant.Access, OldestVersion: api.DataOldestVersion,
+			})
 		}
 	}
-	slices.SortFunc(key.Grants, func(a, b api.Grant) int { return a.Allocation.Compare(b.Allocation) })
+	slices.SortFunc(key.Grants, api.CompareGrants)
 	return key
 }
 
@@ -55,7 +56,12 @@ func (from caller) maySee(s *state.State, record *state.AllocationRecord) bool {
 	if api.IsDataName(record.Name) {
 		return from.kind == admins && s.IsOrphan(record)
 	}
-	return from.kind != users || from.key.Allows(record.ID, api.AccessRead)
+	return from.kind != users || mayRead(from.key, &record.Allocation)
+}
+
+// mayRead takes an effective key.
+func mayRead(key *api.Key, entry *api.Allocation) bool {
+	return api.Permission{Allocation: entry.ID, Name: entry.Name, Access: api.AccessRead}.IsHeldBy(key)
 }
 
 func listOrphanFindings(s *state.State) (findings []api.Finding) {

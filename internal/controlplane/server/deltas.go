@@ -27,7 +27,7 @@ func buildDelta(s *state.State, from caller, request *api.MapRequest) *api.MapDe
 		return delta
 	}
 	changes := s.Changes.ListAfter(request.Revision)
-	addInvalidations(delta, from, changes)
+	addInvalidations(s, delta, from, changes)
 	switch {
 	case request.NeedsFullMap:
 		addFullMap(s, delta, from, subscription)
@@ -114,15 +114,18 @@ func addChangesForNode(s *state.State, delta *api.MapDelta, from caller, changes
 	}
 }
 
-func addInvalidations(delta *api.MapDelta, from caller, changes []state.Change) {
+func addInvalidations(s *state.State, delta *api.MapDelta, from caller, changes []state.Change) {
 	for _, entry := range changes {
+		if former := entry.DeletedAllocation; former != nil && from.kind&(nodes|gateways) != 0 && s.GetAllocationByID(former.ID) != nil {
+			delta.HasRenames = true
+		}
 		switch deleted := entry.DeletedAllocation; {
 		case entry.KeyID != "" && from.kind != users:
 			delta.ChangedKeys = append(delta.ChangedKeys, entry.KeyID)
-		case entry.KeyID != "" && entry.KeyID == from.Name:
+		case from.changesOwnRights(entry):
 			// The user may have cached an allocation whose deletion it no longer sees.
 			delta.ClearCaches = true
-		case deleted != nil && from.kind != nodes && (from.kind != users || from.key.Allows(deleted.ID, api.AccessRead)):
+		case deleted != nil && from.kind != nodes && (from.kind != users || mayRead(from.key, deleted)):
 			delta.DeletedAllocations = append(delta.DeletedAllocations, deleted.Name)
 		}
 	}

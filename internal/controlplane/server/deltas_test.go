@@ -11,8 +11,8 @@ import (
 
 func TestClientBehindTheChangeLogClearsItsCaches(t *testing.T) {
 	s := state.NewState()
-	record := []byte(state.EncodeRecord(state.KeyRecord{Key: api.Key{ID: "key"}}))
 	for revision := range int64(state.MaxChangeCount + 10) {
+		record := []byte(state.EncodeRecord(state.KeyRecord{Key: api.Key{ID: "key"}, Serial: uint64(revision)}))
 		require.NoError(t, s.ApplyRecord(state.KeyTable+"/key", record, revision+1))
 	}
 	gateway := caller{kind: gateways}

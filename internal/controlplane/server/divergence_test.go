@@ -25,7 +25,9 @@ func (c *testCluster) createObservedKeys(count int, indexes ...int) (last securi
 	for index := range count {
 		last = c.createKey(api.KeyOptions{Name: fmt.Sprint("editor-", index)})
 	}
-	backup, err := etcdmember.LoadBackup(c.writeBackup(), c.secrets.JoinToken.ClusterID)
+	recordCipher, err := c.secrets.Authority.NewRecordCipher()
+	require.NoError(c.t, err)
+	backup, err := etcdmember.LoadBackup(c.writeBackup(), c.secrets.JoinToken.ClusterID, recordCipher)
 	require.NoError(c.t, err)
 	for _, index := range indexes {
 		waitUntil(c.t, func() bool { return c.readPositions(index).History.Revision >= backup.Revision })

@@ -188,7 +188,7 @@ func TestRevocationByNameIsNotCalledRevoked(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	key := c.createKey(api.KeyOptions{Name: "alice"})
-	require.ErrorContains(t, c.admin.RevokeKey(t.Context(), "alice"), "not by its name")
+	require.ErrorContains(t, c.admin.RevokeKey(t.Context(), "alice"), "ID is malformed")
 	require.NoError(t, c.tryKey(key))
 }
 

@@ -267,7 +267,7 @@ func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 			})
 		}
 		actual := map[string]uint64{}
-		for allocation := range scanAllocations(s, &api.AllocationQuery{}, nil) {
+		for allocation := range (caller{}).scanAllocations(s, &api.AllocationQuery{}, nil) {
 			actual[allocation.Name] = s.GetAllocationByID(allocation.ID).ID.Serial
 		}
 		require.Equal(t, expected, actual, "seed %d", seed)

@@ -25,13 +25,24 @@ func listSubscribedGroups(s *state.State, from caller, allocations []cluster.All
 
 // hasCurrentGrant does not use from.key, which can change while a poll is held.
 func hasCurrentGrant(s *state.State, from caller, allocation cluster.AllocationID) bool {
-	key := s.GetKey(from.Name)
-	return key != nil && key.Allows(allocation, api.AccessRead)
+	key, entry := s.GetEffectiveKey(from.Name), &api.Allocation{ID: allocation}
+	if record := s.GetAllocationByID(allocation); record != nil {
+		entry = &record.Allocation
+	}
+	return key != nil && mayRead(key, entry)
+}
+
+// changesOwnRights reports whether the change is one of the caller's key, or of one of its roles.
+func (from caller) changesOwnRights(change state.Change) bool {
+	return change.KeyID != "" && from.key != nil && api.DependsOnRecord(from.key, change.KeyID)
 }
 
 // listTopics returns the topics of every change that can be in the delta of a user with this subscription.
 func listTopics(s *state.State, from caller, subscription *api.Subscription) []state.Topic {
 	topics, allocations := []state.Topic{{}, {KeyID: from.Name}}, slices.Concat(subscription.Allocations, subscription.NewAllocations)
+	for _, role := range from.key.Roles {
+		topics = append(topics, state.Topic{KeyID: role.ID})
+	}
 	for _, id := range allocations {
 		topics = append(topics, state.Topic{Allocation: id})
 	}
@@ -55,7 +66,7 @@ func addSubscribedChanges(s *state.State, delta *api.MapDelta, from caller, subs
 		isFollowed = isFollowed && entry.Group != 0
 		switch {
 		case isFollowed && s.Groups[entry.Group] == nil, entry.DeletedAllocation != nil && isOwned(entry.DeletedAllocation),
-			entry.KeyID == from.Name:
+			from.changesOwnRights(entry):
 			// Only a full map can drop a group, and a change of the grants can add or drop some.
 			addFullMap(s, delta, from, subscription)
 			return

@@ -38,7 +38,7 @@ func (c *controller) upgradeCluster(ctx context.Context, _ caller, options *api.
 	}
 	wait.Sleep(ctx, time.Until(c.health.Liveness.GetLeadershipStart(time.Now()).Add(clientReturnPeriod)))
 	reports := c.peers.FetchReports(ctx)
-	return etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.UpgradeResult, error) {
+	result, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.UpgradeResult, error) {
 		result := api.UpgradeResult{PreviousVersion: t.Header.ClusterVersion, Version: wire.MaxVersion}
 		if err := checkProcessesAreUpgraded(t, reports); err != nil {
 			return result, err
@@ -49,6 +49,11 @@ func (c *controller) upgradeCluster(ctx context.Context, _ caller, options *api.
 		t.RaiseClusterVersion(wire.MaxVersion)
 		return result, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	// A backup that follows the command has no secret in plain text.
+	return result, c.writer.ConvertSecrets(ctx)
 }
 
 // checkProcessesAreUpgraded applies also with --force, because a process that is locked out may hold data.

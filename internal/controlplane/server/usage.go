@@ -19,7 +19,7 @@ func (c *controller) listUsage(ctx context.Context, from caller, query *api.Usag
 	var allocations []api.Allocation
 	groups, locations := map[cluster.GroupID]*cluster.Group{}, map[cluster.AllocationID][]cluster.AllocationID{}
 	err := etcdmember.ReadState(c.mirror, func(s *state.State) error {
-		for allocation := range scanAllocations(s, &api.AllocationQuery{}, from.key) {
+		for allocation := range from.scanAllocations(s, &api.AllocationQuery{}, from.key) {
 			allocations, groups[allocation.ID.Group] = append(allocations, allocation), s.Groups[allocation.ID.Group]
 			for _, data := range s.ListDataAllocations(allocation.ID) {
 				locations[allocation.ID], groups[data.ID.Group] = append(locations[allocation.ID], data.ID), s.Groups[data.ID.Group]

@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/json"
-	"iter"
 	"maps"
 	"strconv"
 	"strings"
@@ -91,7 +90,7 @@ func (r *AllocationRecord) MakeCatalogEntry() api.CatalogEntry {
 	return entry
 }
 
-// KeyRecord stays after a revocation, without its secret, so that a delayed creation cannot restore the key.
+// KeyRecord is a key or a role. It stays after a revocation, without its secret, so that a delayed creation cannot restore it.
 type KeyRecord struct {
 	api.Key
 	IsRevoked bool `json:"is_revoked,omitempty"`
@@ -99,6 +98,10 @@ type KeyRecord struct {
 	Serial uint64 `json:"serial,omitempty"`
 	// WithdrawnGrants has the grants that a recovery has taken away, until the next change of the key.
 	WithdrawnGrants []api.Grant `json:"withdrawn_grants,omitempty"`
+	// WithdrawnRights describes, for the same time, the prefixes, patterns and roles that it has taken away.
+	WithdrawnRights []string `json:"withdrawn_rights,omitempty"`
+	// RemovedPatterns has those that the last change has removed, so that its repetition succeeds.
+	RemovedPatterns []string `json:"removed_patterns,omitempty"`
 	// ShardNumber is one more than the index of the key's shard, or 0 if the hash of its ID selects that.
 	ShardNumber int `json:"shard_number,omitempty"`
 }
@@ -126,7 +129,11 @@ type State struct {
 	Allocations        *btree.BTreeG[*AllocationRecord]
 	AllocationsByGroup index[cluster.GroupID, cluster.AllocationID, *AllocationRecord]
 	Keys               *btree.BTreeG[*KeyRecord]
-	Shards             ShardIndex
+	// Roles has those of Keys that are roles and not deleted, by ID.
+	Roles  map[string]*KeyRecord
+	Shards ShardIndex
+	// PlainSecrets and SealedSecrets have the IDs of the Keys with a secret, by the form in which etcd stores it.
+	PlainSecrets, SealedSecrets map[string]bool
 	recoveryTables
 
 	Changes ChangeLog
@@ -153,9 +160,11 @@ func NewState() *State {
 		Allocations:        btree.NewG(btreeDegree, func(a, b *AllocationRecord) bool { return a.Name < b.Name }),
 		AllocationsByGroup: index[cluster.GroupID, cluster.AllocationID, *AllocationRecord]{},
 		Keys:               btree.NewG(btreeDegree, func(a, b *KeyRecord) bool { return a.ID < b.ID }),
+		Roles:              map[string]*KeyRecord{},
 		Shards:             newShardIndex(),
-		recoveryTables:     newRecoveryTables(),
-		Checksum:           stateChecksum{hashes: map[string]uint64{}},
+		PlainSecrets:       map[string]bool{}, SealedSecrets: map[string]bool{},
+		recoveryTables: newRecoveryTables(),
+		Checksum:       stateChecksum{hashes: map[string]uint64{}},
 	}
 }
 
@@ -178,29 +187,6 @@ func (s *State) GetAllocationByID(id cluster.AllocationID) *AllocationRecord {
 }
 
 func (s *State) countAllocations(id cluster.GroupID) int { return len(s.AllocationsByGroup[id]) }
-
-// GetKeyRecord also returns a revoked key.
-func (s *State) GetKeyRecord(id string) *KeyRecord {
-	record, _ := s.Keys.Get(newKeyPivot(id))
-	return record
-}
-
-// GetKey returns nil for an unknown or revoked key.
-func (s *State) GetKey(id string) *api.Key {
-	if record := s.GetKeyRecord(id); record != nil && !record.IsRevoked {
-		return &record.Key
-	}
-	return nil
-}
-
-// ScanKeys iterates over the keys that are not revoked, and whose ID is above after.
-func (s *State) ScanKeys(after string) iter.Seq[*api.Key] {
-	return func(yield func(*api.Key) bool) {
-		s.Keys.AscendGreaterOrEqual(newKeyPivot(after), func(record *KeyRecord) bool {
-			return record.IsRevoked || record.ID == after || yield(&record.Key)
-		})
-	}
-}
 
 // GetPeers returns the node, all that share a group with it, and the removed nodes, whose certificates it must refuse.
 func (s *State) GetPeers(id cluster.NodeID) map[cluster.NodeID]*cluster.Node {
@@ -369,15 +355,5 @@ func (s *State) removeAllocation(name string) {
 		}
 		s.toggleCatalogDigest(record.MakeCatalogEntry())
 		s.Changes.append(Change{revision: s.Revision, DeletedAllocation: &record.Allocation})
-	}
-}
-
-// ApplyKey applies the record of an access key.
-func (s *State) ApplyKey(record *KeyRecord) {
-	previous, isReplaced := s.Keys.ReplaceOrInsert(record)
-	s.Shards.applyKey(previous, record)
-	// Clients cache no negative results, so a new key invalidates nothing. Nodes record each revocation.
-	if isReplaced || record.IsRevoked {
-		s.Changes.append(Change{revision: s.Revision, KeyID: record.ID})
 	}
 }

@@ -26,7 +26,7 @@ func (a *singleKeyAuthorizer) GetKey(_ context.Context, keyID string) (*api.Key,
 func (*singleKeyAuthorizer) IsRemoved(peer security.Peer) bool { return peer.Name == "removed" }
 
 func (a *singleKeyAuthorizer) GetCachedRights(_ security.Peer, allocation cluster.AllocationID) history.Rights {
-	return api.GetKeyRights(&a.key, allocation)
+	return api.Permission{Allocation: allocation, Access: api.AccessRead}.GetRights(&a.key)
 }
 
 func (*singleKeyAuthorizer) HasCachedGrant(security.Peer, cluster.AllocationID, api.Access) bool {
