@@ -25,6 +25,8 @@ const (
 var (
 	// clocklessPattern matches the simulator and the models, which only compute.
 	clocklessPattern = regexp.MustCompile(`^(internal/testing/sim|test/model(/.*)?|test/mutants)$`)
+	// simulatedPattern matches the files that the simulator and the models run.
+	simulatedPattern = regexp.MustCompile(`^(internal/(base|replication|node|engine/(deadline|router|staging)|testing)|test/model)/`)
 	// The tests of the first four packages use one goroutine, and the clients of the others are external programs.
 	withoutRacePattern = regexp.MustCompile(
 		`^(internal/(node/(gc|repair)|replication/history|controlplane/placement)|test/(browser|s3clients))$`)
@@ -78,7 +80,7 @@ func (p planner) planKnownBugs() []job {
 	return []job{j}
 }
 
-// planCheck has the linters, all packages without clusters, and those packages with clusters and mutants that changedPaths concern.
+// planCheck has the linters, the unit tests, and those simulations, packages with clusters and mutants that changedPaths concern.
 func (p planner) planCheck(changedPaths []string) []job {
 	isChanged := func(tested testPackage) bool {
 		return slices.ContainsFunc(changedPaths, func(changed string) bool { return path.Dir(changed) == tested.directory })
@@ -90,7 +92,10 @@ func (p planner) planCheck(changedPaths []string) []job {
 		}
 	}
 	tests := p.planPackages(false, func(tested testPackage) bool {
-		return tested.directory != mutantsDirectory && (!tested.hasClusters || isChanged(tested) || slices.Contains(selected, tested.directory))
+		if clocklessPattern.MatchString(tested.directory) {
+			return tested.directory != mutantsDirectory && slices.ContainsFunc(changedPaths, simulatedPattern.MatchString)
+		}
+		return !tested.hasClusters || isChanged(tested) || slices.Contains(selected, tested.directory)
 	})
 	raceTests := p.planPackages(true, func(tested testPackage) bool {
 		return !tested.hasClusters && isChanged(tested) && hasRaceTests(tested)

@@ -50,7 +50,9 @@ func TestPlansCoverThePackages(t *testing.T) {
 
 	assert.NotContains(t, listDirectories(p.planCheck(nil)), "test/mount")
 	assert.Subset(t, listDirectories(p.planCheck([]string{"internal/mount/file.go", "test/status/health_test.go"})),
-		[]string{"test/mount", "test/status", "internal/testing/sim", "internal/node/storage"})
+		[]string{"test/mount", "test/status", "internal/node/storage"})
+	assert.Contains(t, listDirectories(p.planCheck([]string{"internal/replication/wire/kinds.go"})), "internal/testing/sim")
+	assert.NotContains(t, listDirectories(p.planCheck([]string{"internal/mount/file.go"})), "internal/testing/sim")
 
 	p.coreCount = 2
 	assert.NotContains(t, listDirectories(p.planRaceTests()), faultsDirectory)
