@@ -29,7 +29,7 @@ start_ostraka() {
   "$ostraka" allocation create benchmark >/dev/null
   for mount in "${mounts[@]}"; do
     mkdir "$mount"
-    "$ostraka" mount benchmark "$mount" --detach --cache-dir "$directory/cache"
+    "$ostraka" mount benchmark "$mount" --detach --cache-dir "$mount-cache"
   done
   [[ $FAULT == none ]] || fault_command="kill -STOP $(get_node_pid 3)"
   [[ $FAULT != three ]] || fault_command+="; kill -KILL $(get_node_pid 1) $(get_node_pid 2); sleep 0.2

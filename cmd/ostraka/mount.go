@@ -22,6 +22,7 @@ const cacheDirectoryFlag = "cache-dir"
 
 func newMountCommand() *cobra.Command {
 	config := mount.Config{CacheBytes: mount.DefaultCacheBytes}
+	var pin pinFlags
 	var mountsAll, shouldDetach bool
 	command := &cobra.Command{
 		Use: "mount {ALLOCATION[/PREFIX] | --all} DIRECTORY", Short: "Mount an allocation as a file system (Linux)",
@@ -33,14 +34,14 @@ save fails with ESTALE, and is kept beside the file as NAME.conflict-AUTHOR-TIME
 	}
 	finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
 		config.Logger, config.Monitor = logger, monitor
-		config.OnMounted = func() { announceMount(command, &config) }
+		config.OnMounted = func(version *uint64) { announceMount(command, &config, version) }
 		return runMount(ctx, command, config)
 	})
 	// These flags have no variables, because OSTRAKA_CACHE_SIZE is that of a gateway.
 	flags := command.Flags()
 	flags.BoolVar(&mountsAll, "all", false, "show each allocation that the key may use as a subdirectory")
 	flags.BoolVar(&config.IsReadOnly, "read-only", false, "refuse all changes")
-	flags.StringVar(&config.Snapshot, "at-snapshot", "", "show the snapshot with this `name`, read-only")
+	pin.addFlags(command)
 	flags.BoolVar(&config.AllowsOtherUsers, "allow-other", false, "let every user of this machine use the mount, with its key")
 	flags.StringVar(&config.CacheDirectory, cacheDirectoryFlag, "",
 		"`directory` for cached content and for the content of failed saves (default ~/.cache/ostraka/mount)")
@@ -48,11 +49,11 @@ save fails with ESTALE, and is kept beside the file as NAME.conflict-AUTHOR-TIME
 	flags.DurationVar(&config.Timeout, "timeout", mount.DefaultTimeout, "`time` for which a call waits for a quorum before it gets EIO")
 	flags.BoolVar(&shouldDetach, "detach", false, "return once the directory is mounted, and log to "+mountLogName+" in the cache directory")
 
-	command.MarkFlagsMutuallyExclusive("all", "at-snapshot")
+	command.MarkFlagsMutuallyExclusive("all", "at-snapshot", "at-version")
 
-	command.Args = func(_ *cobra.Command, arguments []string) error {
-		if flags.Changed("at-snapshot") && config.Snapshot == "" {
-			return newUsageError("--at-snapshot is empty; expected a name")
+	command.Args = func(_ *cobra.Command, arguments []string) (err error) {
+		if config.Pin, err = pin.parseSelector(command); err != nil {
+			return err
 		}
 		return parseMountArguments(&config, mountsAll, arguments)
 	}
@@ -107,8 +108,11 @@ func runMount(ctx context.Context, command *cobra.Command, config mount.Config) 
 }
 
 // announceMount tells whoever started the process that the directory is usable.
-func announceMount(command *cobra.Command, config *mount.Config) {
+func announceMount(command *cobra.Command, config *mount.Config, version *uint64) {
 	result := map[string]any{"directory": config.Directory, "cache_directory": config.CacheDirectory, "process_id": os.Getpid()}
+	if version != nil {
+		result["version"] = *version
+	}
 	if err := printResult(command, result, func(io.Writer) {}); err != nil {
 		config.Logger.Warn("could not print the result", "error", err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/kernel"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
@@ -72,7 +73,7 @@ type appendCall struct {
 func (f *fileSystem) mayHaveRemainder(h *fileHandle, in *fuse.WriteIn) (isPossible, isUnlikely bool) {
 	size, pageSize := uint64(in.Size), uint64(os.Getpagesize())
 	// A direct request has a page for each buffer, however short that is.
-	mayBeFull := h.hasDirectWrites && size >= maxRequestSize/pageSize
+	mayBeFull := h.hasDirectWrites && size >= kernel.MaxRequestSize/pageSize
 	call, callCount := h.appendCall, f.threads.getCallCount(in.Pid)
 	if call.threadID != in.Pid || call.callCount != callCount || call.remainingBytes < size {
 		call = appendCall{threadID: in.Pid, callCount: callCount}
@@ -86,7 +87,7 @@ func (f *fileSystem) mayHaveRemainder(h *fileHandle, in *fuse.WriteIn) (isPossib
 		return call.remainingBytes > 0, false
 	}
 	// The kernel splits any write at the size of a request.
-	isLikely := size > maxRequestSize-pageSize || (!h.hasDirectWrites && (in.Offset+size)%pageSize == 0)
+	isLikely := size > kernel.MaxRequestSize-pageSize || (!h.hasDirectWrites && (in.Offset+size)%pageSize == 0)
 	return isLikely || mayBeFull, !isLikely
 }
 

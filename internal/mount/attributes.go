@@ -14,35 +14,12 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/edits"
+	"github.com/picoleta/ostraka/internal/mount/kernel"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
-
-const (
-	sectorSize = 512
-	// preferredIOSize is st_blksize, from which programs take the size of their buffers.
-	preferredIOSize = 128 << 10
-	statfsBlockSize = 4096
-	// unlimitedBytes is the free space that statfs shows without a quota.
-	unlimitedBytes = 1 << 50
-	unlimitedFiles = 1 << 40
-)
-
-// defaultPermissions apply to files that were stored without a mode.
-var defaultPermissions = map[fs.FileMode]fs.FileMode{0: 0o644, fs.ModeDir: 0o755, fs.ModeSymlink: 0o777}
-
-func getUnixType(fileType fs.FileMode) uint32 {
-	switch fileType {
-	case fs.ModeDir:
-		return syscall.S_IFDIR
-	case fs.ModeSymlink:
-		return syscall.S_IFLNK
-	default:
-		return syscall.S_IFREG
-	}
-}
 
 func (n *node) getSize() int64 {
 	if n.edit == nil {
@@ -62,7 +39,7 @@ func (n *node) getAttributes() map[string]string {
 func (n *node) getMetadata() posixattr.Metadata {
 	metadata := posixattr.Decode(n.Entry.Suffix, n.Entry.Size, n.getAttributes())
 	if !metadata.HasMode {
-		metadata.Mode = n.FileType | defaultPermissions[n.FileType]
+		metadata.Mode = n.FileType | kernel.DefaultPermissions[n.FileType]
 	}
 	if n.edit != nil {
 		metadata.ModTime = n.edit.ModTime
@@ -72,14 +49,11 @@ func (n *node) getMetadata() posixattr.Metadata {
 	return metadata
 }
 
-// fillAttributes needs the mutex. A link count of 1 tells find that a directory's subdirectories are not counted.
+// fillAttributes needs the mutex.
 func (f *fileSystem) fillAttributes(n *node, out *fuse.Attr) {
 	metadata, size := n.getMetadata(), n.getSize()
 	n.shownSize = size
-	*out = fuse.Attr{
-		Ino: n.GetInode(), Size: uint64(size), Blocks: uint64(size+sectorSize-1) / sectorSize, Blksize: preferredIOSize,
-		Mode: getUnixType(n.FileType) | uint32(metadata.Mode.Perm()), Nlink: 1, Owner: f.owner,
-	}
+	*out = kernel.MakeAttributes(n.GetInode(), size, n.FileType|metadata.Mode.Perm(), f.owner)
 	if n.IsUnlinked {
 		out.Nlink = 0
 	}
@@ -251,17 +225,9 @@ func (n *node) changeAttributesLocally(sender procfs.Process, changes edits.Attr
 	return true
 }
 
-// checkAccess applies the owner's permissions to every user but root. mask has the bits of access(2). The caller holds the mutex.
+// checkAccess needs the mutex. mask has the bits of access(2).
 func (n *node) checkAccess(userID, mask uint32) error {
-	permissions := uint32(n.getMetadata().Mode.Perm())
-	granted := permissions >> 6
-	if userID == 0 {
-		granted |= fuse.R_OK | fuse.W_OK | (permissions>>3|permissions)&fuse.X_OK
-	}
-	if n.FileType.IsRegular() && mask&^granted != 0 {
-		return syscall.EACCES
-	}
-	return nil
+	return kernel.CheckAccess(n.FileType|n.getMetadata().Mode.Perm(), userID, mask)
 }
 
 func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
@@ -272,20 +238,7 @@ func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, 
 				return err
 			}
 		}
-		totalBytes := state.Settings.QuotaBytes
-		if totalBytes == 0 {
-			totalBytes = state.GetUsedBytes() + unlimitedBytes
-		}
-		freeBytes := totalBytes - state.GetUsedBytes()
-		if quotaBytes, usedBytes := edits.GetTotalQuota(state); quotaBytes != 0 {
-			totalBytes, freeBytes = min(totalBytes, quotaBytes), min(freeBytes, quotaBytes-usedBytes)
-		}
-		freeBlocks := uint64(max(freeBytes, 0)) / statfsBlockSize
-		*out = fuse.StatfsOut{
-			Bsize: statfsBlockSize, Frsize: statfsBlockSize, NameLen: tree.MaxNameLength,
-			Blocks: uint64(totalBytes) / statfsBlockSize, Bfree: freeBlocks, Bavail: freeBlocks,
-			Files: uint64(state.FileCount) + unlimitedFiles, Ffree: unlimitedFiles,
-		}
+		*out = kernel.MakeUsage(state)
 		return nil
 	})
 }

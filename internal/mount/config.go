@@ -6,6 +6,7 @@
 //
 // This package answers the kernel's requests, keeps its caches right, and commits. The state is in the packages below it:
 // names in tree, unsaved changes in edits, what each process has seen in bases, locks in locks, and processes in procfs.
+// Package pinned serves earlier versions.
 package mount
 
 import (
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+	"github.com/picoleta/ostraka/internal/mount/pinned"
 )
 
 // The defaults of Config.
@@ -27,8 +29,8 @@ type Config struct {
 	Allocation string
 	// Prefix is empty, or the stored path of the root directory, which ends with a slash.
 	Prefix string
-	// Snapshot, unless empty, names the snapshot of Allocation to show instead of its current files.
-	Snapshot string
+	// Pin, unless nil, selects the version of Allocation to show instead of its current files.
+	Pin *pinned.Selector
 	// Directory is the mount point.
 	Directory  string
 	IsReadOnly bool
@@ -43,6 +45,6 @@ type Config struct {
 	Logger *slog.Logger
 	// Monitor may be nil.
 	Monitor *monitoring.Monitor
-	// OnMounted runs once the directory is usable.
-	OnMounted func()
+	// OnMounted runs once the directory is usable. version is nil without Pin.
+	OnMounted func(version *uint64)
 }

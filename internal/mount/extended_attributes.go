@@ -11,6 +11,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/mount/edits"
+	"github.com/picoleta/ostraka/internal/mount/kernel"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -27,14 +28,6 @@ func (f *fileSystem) readAttributes(ctx context.Context, n *node) (attributes ma
 	return attributes, err
 }
 
-// copyValue returns ERANGE with the size if output is too short. The library turns that into the answer to a query of the size.
-func copyValue(output, value []byte) (uint32, error) {
-	if copy(output, value) < len(value) {
-		return uint32(len(value)), syscall.ERANGE
-	}
-	return uint32(len(value)), nil
-}
-
 func (f *fileSystem) GetXAttr(interrupted <-chan struct{}, header *fuse.InHeader, name string, output []byte) (size uint32, _ fuse.Status) {
 	if _, isStored := posixattr.GetExtendedKey(name); !isStored {
 		return 0, fuse.ENOTSUP
@@ -47,11 +40,7 @@ func (f *fileSystem) GetXAttr(interrupted <-chan struct{}, header *fuse.InHeader
 		if err != nil {
 			return err
 		}
-		value, isFound := posixattr.GetExtendedValue(attributes, name)
-		if !isFound {
-			return syscall.ENODATA
-		}
-		size, err = copyValue(output, value)
+		size, err = kernel.CopyExtendedValue(output, attributes, name)
 		return err
 	})
 	return size, status
@@ -63,11 +52,7 @@ func (f *fileSystem) ListXAttr(interrupted <-chan struct{}, header *fuse.InHeade
 		if err != nil {
 			return err
 		}
-		var names []byte
-		for _, name := range posixattr.ListExtendedNames(attributes) {
-			names = append(append(names, name...), 0)
-		}
-		size, err = copyValue(output, names)
+		size, err = kernel.CopyExtendedNames(output, attributes)
 		return err
 	})
 	return size, status

@@ -15,13 +15,11 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/locks"
+	"github.com/picoleta/ostraka/internal/mount/pinned"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
-const (
-	cacheMemoryBytes = 128 << 20
-	spoolMemoryBytes = 256 << 20
-)
+const spoolMemoryBytes = 256 << 20
 
 // fileSystem answers the kernel's requests. Its exported methods implement fuse.RawFileSystem and monitoring.Source.
 //
@@ -34,9 +32,12 @@ type fileSystem struct {
 	// lifetime bounds saves and fetches, which outlast an interrupted request.
 	lifetime context.Context
 	// author is the name of the access key, for conflict copies.
-	author  string
-	owner   fuse.Owner
-	cache   *content.Cache
+	author string
+	owner  fuse.Owner
+	cache  *content.Cache
+	// caches has cache. views serves each pinned version.
+	caches  *pinned.Caches
+	views   *pinned.FileSystem
 	spool   content.SpoolSpace
 	threads threadTable
 	metrics metrics
@@ -58,9 +59,9 @@ type fileSystem struct {
 }
 
 func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*fileSystem, error) {
-	disk, err := content.StartDiskCache(lifetime, config.CacheDirectory, config.CacheBytes)
+	caches, err := pinned.OpenCaches(e, config.CacheDirectory, config.CacheBytes)
 	if err != nil {
-		return nil, fmt.Errorf("cache directory: %w", err)
+		return nil, err
 	}
 	records, err := locks.LoadRecords(config.CacheDirectory, config.Directory, config.Logger)
 	if err != nil {
@@ -68,8 +69,8 @@ func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*
 	}
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), config: config, engine: e, lifetime: lifetime, lockRecords: records,
-		owner:       fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
-		cache:       content.NewCache(cacheMemoryBytes, disk),
+		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
+		cache: caches.Content, caches: caches, views: pinned.NewFileSystem(caches, config.Logger),
 		spool:       content.SpoolSpace{Directory: config.CacheDirectory, MaxMemoryBytes: spoolMemoryBytes},
 		fileHandles: map[uint64]*fileHandle{}, listingHandles: map[uint64]*listing{},
 		volumes: map[cluster.AllocationID]*volume{},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/picoleta/ostraka/internal/mount/kernel"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -41,7 +42,7 @@ type listedName struct {
 }
 
 func (l *listedName) makeDirEntry(offset uint64) fuse.DirEntry {
-	return fuse.DirEntry{Name: l.name, Ino: l.inode, Mode: getUnixType(l.entry.FileType), Off: offset + 1}
+	return fuse.DirEntry{Name: l.name, Ino: l.inode, Mode: kernel.GetUnixType(l.entry.FileType), Off: offset + 1}
 }
 
 func (l *listing) getPageOffset() uint64 { return uint64(len(l.earlierNames)) }
@@ -110,15 +111,10 @@ func (l *listing) rewind(directory *node) {
 
 func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listing) (err error) {
 	var page []listedName
-	switch {
-	case directory.volume != nil:
-		if page, err = f.listFiles(ctx, directory, l, listingPageSize); err == nil && l.isComplete {
-			f.runLocked(func() { directory.RecordListing(l.digest) })
-		}
-	case directory.Parent != nil:
-		page, err = f.listSnapshots(ctx, directory.getParent().volume)
-	default:
+	if directory.volume == nil {
 		page, err = f.listAllocations(ctx)
+	} else if page, err = f.listFiles(ctx, directory, l, listingPageSize); err == nil && l.isComplete {
+		f.runLocked(func() { directory.RecordListing(l.digest) })
 	}
 	if err == nil {
 		l.isComplete = l.isComplete || directory.volume == nil

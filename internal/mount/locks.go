@@ -117,9 +117,6 @@ func (f *fileSystem) removeFormerLocks(v *volume, isEnded func(*locks.Lock) bool
 // GetLk reports no process ID, because the holder may be on another machine.
 func (f *fileSystem) GetLk(interrupted <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
-		if out.Lk.Typ = syscall.F_UNLCK; n.volume.IsSnapshot() {
-			return nil
-		}
 		var l locks.Lease
 		f.runLocked(func() {
 			key := makeLockKey(n, in)
@@ -154,9 +151,6 @@ func (f *fileSystem) SetLkw(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Sta
 func (f *fileSystem) setLock(interrupted <-chan struct{}, in *fuse.LkIn, maxWait time.Duration) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, _ *node) error {
 		n := f.getHandleNode(f.getHandle(in.Fh))
-		if n.volume.IsSnapshot() {
-			return checkSnapshotLock(in)
-		}
 		requested, isByteRange := convertLockRange(&in.Lk), in.LkFlags&fuse.LK_FLOCK == 0
 		isOwned := func(l *locks.Lock) bool { return l.Key.Owner == in.Owner && l.Key.IsByteRange == isByteRange }
 		if in.Lk.Typ != syscall.F_WRLCK {

@@ -25,9 +25,6 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		sender.repeatedStat.recordLookup(out.NodeId)
 	})
 	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
-		if parent.volume == nil && parent.Parent != nil {
-			return f.lookUpSnapshot(ctx, parent, name, out)
-		}
 		if parent.volume == nil {
 			return f.lookUpAllocation(ctx, parent, name, out)
 		}

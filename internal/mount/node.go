@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/mount/bases"
+	"github.com/picoleta/ostraka/internal/mount/frames"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
@@ -17,7 +18,7 @@ const unknownSize = -1
 // node is one inode of the kernel, with its handles and its unsaved changes.
 type node struct {
 	*tree.Node
-	// volume is nil for the directory of all allocations, and for a directory of snapshots.
+	// volume is nil for the directory of all allocations.
 	volume *volume
 	// lock is held during each change of the node, up to the end of its commit.
 	lock chan struct{}
@@ -41,8 +42,8 @@ type node struct {
 	hasHadReader bool
 	// creation is nil unless an open on this mount has created the file, and it still has that name.
 	creation *bases.Origin
-	// nextFrameNames are the names in the directory that would continue a numbered sequence of opens.
-	nextFrameNames map[string]bool
+	// frames follows the opens of the files in the directory.
+	frames frames.Sequences
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.
 	hasOutdatedPages bool
 	// hasAdoptedVersion means that the node has ever taken another mount's version, or has had a branch.

@@ -54,7 +54,7 @@ func (f *fileSystem) takePathCall(threadID uint32) (call *pathCall, isNext bool)
 // traceLookup continues or begins the call of a lookup. The caller must call endLookup.
 func (f *fileSystem) traceLookup(threadID uint32, parent *node, name string) *tracedLookup {
 	lookup := &tracedLookup{threadID: threadID}
-	if threadID == 0 || parent.volume.IsSnapshot() || f.server.KernelSettings().Minor < minTracingProtocol {
+	if threadID == 0 || f.server.KernelSettings().Minor < minTracingProtocol {
 		return lookup
 	}
 	previous, isNext := f.takePathCall(threadID)

@@ -114,3 +114,12 @@ func (f *fileSystem) Readlink(interrupted <-chan struct{}, header *fuse.InHeader
 	})
 	return target, status
 }
+
+// recordFrameOpen may start to fetch the frames that follow n. The caller holds the mutex.
+func (f *fileSystem) recordFrameOpen(n *node) {
+	directory := n.getParent()
+	directory.frames.RecordOpen(n.Name, n.Entry.Size, f.cache, func(name string) *content.Version {
+		frame, _ := directory.ReadName(f.lifetime, name, false) // The program's own open reports an error.
+		return frame.Content
+	})
+}

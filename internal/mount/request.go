@@ -6,19 +6,14 @@ import (
 	"context"
 	"errors"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/picoleta/ostraka/internal/base/wait"
-	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/kernel"
 	"github.com/picoleta/ostraka/internal/mount/procfs"
 )
 
 const (
-	// interruptDelay is how long a request ignores signals. Few programs expect EINTR from a file, so only an outage causes it.
-	interruptDelay     = time.Second
-	signalPollInterval = 100 * time.Millisecond
 	// waitingLockOpcode is FUSE_SETLKW, which programs do interrupt.
 	waitingLockOpcode = 33
 	// These are FUSE_READ and FUSE_WRITE.
@@ -30,47 +25,22 @@ const (
 // errConflict means that a call would have replaced an unseen version. Unlike tree.ErrOutdatedNode, it must reach the program.
 var errConflict = errors.New("the file has changed since this program read it")
 
-// errorNumbers has the error number of each cause. The first match counts, and the default is EIO.
-var errorNumbers = []struct {
-	cause  error
-	number syscall.Errno
-}{
-	{context.Canceled, syscall.EINTR},
-	{errConflict, syscall.ESTALE},
-	{errNoLock, syscall.ENOLCK},
-	{engine.ErrLockLost, syscall.EIO},
-	{engine.ErrQuotaExceeded, syscall.EDQUOT},
-	{engine.ErrNoSpace, syscall.ENOSPC},
-	{syscall.ENOSPC, syscall.ENOSPC},
-	{engine.ErrReadOnly, syscall.EROFS},
-	{engine.ErrPermission, syscall.EACCES},
-	{engine.ErrConflict, syscall.ESTALE},
-	{engine.ErrVersionPruned, syscall.ESTALE},
-	{engine.ErrNotFound, syscall.ENOENT},
-	{engine.ErrTooManyFiles, syscall.EXDEV},
-	{engine.ErrTooLarge, syscall.EFBIG},
-}
-
 // serveRequest runs handle with a context that a signal to the caller ends, and converts its error.
 // It logs each error but a bare syscall.Errno, because an error number cannot name the cause.
 func (f *fileSystem) serveRequest(
 	interrupted <-chan struct{}, header *fuse.InHeader, handle func(context.Context, *node) error,
 ) fuse.Status {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
 	threadID, n := header.Pid, f.getUserNode(header.NodeId, header.Uid)
 	// A write may read its buffer from a mapping. Threads outside the mount's PID namespace all have ID 0.
 	if header.Opcode != readOpcode && header.Opcode != writeOpcode && threadID != 0 {
 		f.threads.UpdateThread(threadID, func(sender *thread) { sender.callCount++ })
 	}
-	delay, signals := interruptDelay, uint64(procfs.InterruptingSignals)
+	delay, signals := kernel.InterruptDelay, uint64(procfs.InterruptingSignals)
 	if header.Opcode == waitingLockOpcode {
-		delay, signals = signalPollInterval, procfs.LockInterruptingSignals
+		delay, signals = kernel.SignalPollInterval, procfs.LockInterruptingSignals
 	}
-	defer time.AfterFunc(delay, func() {
-		waitForInterruption(ctx, interrupted, threadID, signals)
-		cancel()
-	}).Stop()
+	ctx, endRequest := kernel.MakeRequestContext(interrupted, threadID, delay, signals)
+	defer endRequest()
 	var err error
 	switch ctx := withSender(ctx, func() procfs.Process { return f.threads.findProcess(header) }); header.Opcode {
 	case unlinkOpcode, renameOpcode, flaggedRenameOpcode:
@@ -105,13 +75,6 @@ func (f *fileSystem) runPathCall(header *fuse.InHeader, call func() error) error
 	return err
 }
 
-// waitForInterruption polls, because the kernel announces only the first signal, which may be one that ends nothing.
-func waitForInterruption(ctx context.Context, interrupted <-chan struct{}, threadID uint32, signals uint64) {
-	for isWaiting := wait.ReceiveSignal(ctx, interrupted); isWaiting && !procfs.HasInterruptingSignal(threadID, signals); {
-		isWaiting = wait.Sleep(ctx, signalPollInterval)
-	}
-}
-
 // runInBackground returns the result of action, which continues if ctx ends first.
 func runInBackground(ctx context.Context, action func() error) error {
 	done := make(chan error, 1)
@@ -125,12 +88,14 @@ func runInBackground(ctx context.Context, action func() error) error {
 }
 
 func findErrorNumber(err error) syscall.Errno {
-	for _, pair := range errorNumbers {
-		if errors.Is(err, pair.cause) {
-			return pair.number
-		}
+	switch number := kernel.FindErrorNumber(err); {
+	case number != syscall.EINTR && errors.Is(err, errConflict):
+		return syscall.ESTALE
+	case number != syscall.EINTR && errors.Is(err, errNoLock):
+		return syscall.ENOLCK
+	default:
+		return number
 	}
-	return syscall.EIO
 }
 
 // describeNode returns ALLOCATION/PATH, for the log.

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path"
@@ -20,16 +19,12 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/kernel"
+	"github.com/picoleta/ostraka/internal/mount/pinned"
 )
 
-const (
-	fuseDevice     = "/dev/fuse"
-	maxRequestSize = 1 << 20
-	// maxBackgroundRequests limits the kernel's read-ahead and releases. Its default of 12 would let a few readers delay all others.
-	maxBackgroundRequests = 256
-	// closeTimeout is how long programs may keep using their open files after the mount was told to stop.
-	closeTimeout = 5 * time.Second
-)
+// closeTimeout is how long programs may keep using their open files after the mount was told to stop.
+const closeTimeout = 5 * time.Second
 
 // Run serves the mount until it is unmounted or ctx ends.
 func Run(ctx context.Context, connection *client.Client, config Config) error {
@@ -42,10 +37,18 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := f.loadRoot(ctx); err != nil {
+	defer f.caches.Disk.WaitForWrites()
+	served, options, version := pinned.NewRouter(f, f.views), makeMountOptions(&config), (*uint64)(nil)
+	if config.Pin == nil {
+		err = f.loadRoot(ctx)
+	} else {
+		served = f.views
+		version, err = f.loadPinnedRoot(ctx, options)
+	}
+	if err != nil {
 		return engine.TranslateError(err)
 	}
-	if f.server, err = fuse.NewServer(f, config.Directory, makeMountOptions(&config)); err != nil {
+	if f.server, err = fuse.NewServer(served, config.Directory, options); err != nil {
 		return fmt.Errorf("mount %s: %w", config.Directory, err)
 	}
 	isUnmounted := make(chan struct{})
@@ -57,7 +60,7 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 	watch := f.watchUnmount()
 	defer func() { _ = watch.events.Close() }() // Nothing was written, and it may be nil.
 	config.Monitor.SetSource(f)
-	config.OnMounted()
+	config.OnMounted(version)
 	config.Logger.Info("mounted", "directory", config.Directory, "cache_directory", config.CacheDirectory)
 	var areFilesClosed bool
 	select {
@@ -86,18 +89,8 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 }
 
 func makeMountOptions(config *Config) *fuse.MountOptions {
-	options := &fuse.MountOptions{
-		Name: "ostraka", FsName: cmp.Or(path.Join(config.Allocation, config.Prefix), "all"),
-		AllowOther: config.AllowsOtherUsers, DirectMount: os.Geteuid() == 0,
-		MaxWrite: maxRequestSize, MaxBackground: maxBackgroundRequests, DisableSplice: true,
-		// Without EnableLocks, the kernel would grant locks that other mounts do not see.
-		EnableLocks: true, EnableSymlinkCaching: true,
-		// HANDLE_KILLPRIV_V2 saves a request before each write. No file here has a setuid bit or a capability.
-		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
-		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-	}
-	if config.IsReadOnly || config.Snapshot != "" {
+	options := kernel.MakeMountOptions(cmp.Or(path.Join(config.Allocation, config.Prefix), "all"), config.Logger)
+	if options.AllowOther = config.AllowsOtherUsers; config.IsReadOnly || config.Pin != nil {
 		options.Options = []string{"ro"}
 	}
 	return options
@@ -105,11 +98,8 @@ func makeMountOptions(config *Config) *fuse.MountOptions {
 
 // prepareDirectories makes both directories absolute and usable. It removes the mount of a killed process.
 func prepareDirectories(config *Config) (err error) {
-	if _, err := os.Stat(fuseDevice); err != nil {
-		return fmt.Errorf("FUSE is not available: %w; load the fuse module, or pass the device to the container", err)
-	}
-	if err := unix.Access(fuseDevice, unix.R_OK|unix.W_OK); errors.Is(err, unix.EACCES) {
-		return fmt.Errorf("user %d may not open %s; its usual mode is 0666", os.Getuid(), fuseDevice)
+	if err := kernel.CheckDevice(); err != nil {
+		return err
 	}
 	// Unlike stat, statfs is never answered from the kernel's cache.
 	for errors.Is(unix.Statfs(config.Directory, new(unix.Statfs_t)), unix.ENOTCONN) {

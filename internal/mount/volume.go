@@ -13,7 +13,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
-	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/mount/bases"
 	"github.com/picoleta/ostraka/internal/mount/edits"
 	"github.com/picoleta/ostraka/internal/mount/locks"
@@ -21,7 +20,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// volume is one mounted allocation or snapshot.
+// volume is one mounted allocation.
 type volume struct {
 	*tree.Volume
 	hasWriteGrant atomic.Bool
@@ -36,8 +35,8 @@ type volume struct {
 	// lateSaves has each closed handle whose release may save a file, with the time until which that release is expected.
 	lateSaves      map[*fileHandle]time.Time
 	uncertainSaves edits.UncertainSaves
-	// snapshotDirectory is nil until its first lookup.
-	snapshotDirectory *node
+	// snapshotDirectoryID is the last node of fileSystem.views for that directory, or 0.
+	snapshotDirectoryID uint64
 }
 
 func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, error) {
@@ -46,9 +45,6 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 		return nil, engine.TranslateError(err)
 	}
 	v := f.newVolume(f.engine.NewHandle(name), allocation.ID, tree.MakeInodeMask(name))
-	if f.config.Snapshot != "" {
-		return f.openSnapshot(ctx, v, f.config.Snapshot)
-	}
 	f.lockRecords.AddFormerLocks(&v.locks, v.Allocation, func(held history.Condition) locks.Lease { return v.Handle.RestoreLock(held) })
 	var isWritable bool
 	f.runLocked(func() {
@@ -67,10 +63,7 @@ func (f *fileSystem) openVolume(ctx context.Context, name string) (*volume, erro
 }
 
 func (f *fileSystem) newVolume(handle *engine.Handle, id cluster.AllocationID, inodeMask uint64) *volume {
-	store := content.Store{
-		Handle: handle, Allocation: id, Timeout: f.config.Timeout, Lifetime: f.lifetime, Cache: f.cache,
-		UploadLimit: content.NewUploadLimit(), DownloadLimit: content.NewDownloadLimit(),
-	}
+	store := f.caches.MakeStore(f.lifetime, handle, id, f.config.Timeout)
 	return &volume{
 		Volume: f.tree.NewVolume(store, f.config.Prefix, inodeMask), bases: bases.NewTable(f.threads.FindLineage),
 		flockedIDs: map[uint64]bool{},
@@ -90,7 +83,7 @@ func (v *volume) checkWriteGrant(ctx context.Context) error {
 		}
 		v.mayBeReadOnly.Store(state.Settings.ReadOnly)
 	}
-	if v.IsSnapshot() || v.mayBeReadOnly.Load() {
+	if v.mayBeReadOnly.Load() {
 		return syscall.EROFS
 	}
 	if !v.hasWriteGrant.Load() {

@@ -32,7 +32,7 @@ func startMeteredMount(t *testing.T, f *clienttest.Fixture) (directory string, _
 	meter := traffic.NewMeter(connection)
 	config := filesystem.Config{
 		Allocation: f.GetName(), Directory: t.TempDir(), CacheDirectory: t.TempDir(), CacheBytes: filesystem.DefaultCacheBytes,
-		Timeout: filesystem.DefaultTimeout, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), OnMounted: func() { close(isMounted) },
+		Timeout: filesystem.DefaultTimeout, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), OnMounted: func(*uint64) { close(isMounted) },
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { result <- filesystem.Run(ctx, connection, config) }()

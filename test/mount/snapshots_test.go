@@ -66,6 +66,7 @@ func testSnapshotDirectory(t *testing.T, f *fixture) {
 func testSnapshotMount(t *testing.T, f *fixture) {
 	snapshot := f.createSnapshot(t, "inputs", "pinned")
 	m := f.startMount(f.GetName()+"/shots", "--at-snapshot", "inputs")
+	uncached := f.startMount(f.GetName()+"/shots", "--at-snapshot", "inputs")
 	f.PutFile("shots/file", []byte("current"))
 	f.PutFile("shots/added", nil)
 	require.Equal(t, "file\n", m.requireScript("ls -A"))
@@ -79,7 +80,7 @@ func testSnapshotMount(t *testing.T, f *fixture) {
 		_, err := f.AtVersion(snapshot.Version).ListPage(t.Context(), client.ListOptions{})
 		return errors.Is(err, client.ErrVersionPruned)
 	})
-	_, err = os.ReadDir(m.directory)
+	_, err = os.ReadDir(uncached.directory)
 	require.ErrorIs(t, err, syscall.ESTALE)
 }
 

@@ -45,7 +45,7 @@ var (
 		"internal/controlplane/": {"internal/controlplane/server", "test/access", "test/controllers", "test/membership", "test/status"},
 		"internal/engine/":       {"internal/engine"},
 		"internal/filesync/":     {"internal/filesync", "test/cli"},
-		"internal/mount/":        {"test/mount"},
+		"internal/mount/":        {"test/mount", "test/farms"},
 		"internal/node/":         {"test/membership", "test/space", "test/stores"},
 		"internal/replication/":  {"test/upgrade"},
 		"internal/transport/":    {"test/status"},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/diskcache"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -50,7 +51,7 @@ func (r *run) getEnd() int64 { return r.first.offset + r.length }
 // Cache keeps the most recently used blocks in memory, and optionally more on a disk. It is safe for concurrent use.
 type Cache struct {
 	capacity  int64
-	disk      *DiskCache
+	disk      *diskcache.Cache
 	createdAt time.Time
 
 	mutex  sync.Mutex
@@ -63,7 +64,7 @@ type Cache struct {
 }
 
 // NewCache returns a cache with memoryBytes of memory. disk may be nil.
-func NewCache(memoryBytes int64, disk *DiskCache) *Cache {
+func NewCache(memoryBytes int64, disk *diskcache.Cache) *Cache {
 	return &Cache{capacity: memoryBytes, disk: disk, createdAt: time.Now(), blocks: map[blockKey]*run{}, piecedBlocks: map[blockKey]bool{}}
 }
 
@@ -157,7 +158,7 @@ func (c *Cache) requestBlocks(source *Source, extent, sequence history.Extent) (
 
 func (c *Cache) fetchRun(source *Source, fetched *run, sequence history.Extent, fetch transfer.WindowFetch) {
 	defer close(fetched.isFetched)
-	if fetched.data = c.disk.readBlocks(fetched.first, fetched.length); fetched.data != nil {
+	if fetched.data = c.readBlocks(fetched.first, fetched.length); fetched.data != nil {
 		source.Window.EndFetch(fetch, false, time.Since(c.createdAt))
 		return
 	}
@@ -165,7 +166,7 @@ func (c *Cache) fetchRun(source *Source, fetched *run, sequence history.Extent, 
 	fetched.data, fetched.err = source.Download(extent, sequence)
 	source.Window.EndFetch(fetch, fetched.err == nil, time.Since(c.createdAt))
 	if fetched.err == nil {
-		c.disk.queueRun(fetched)
+		c.writeBlocks(fetched)
 		return
 	}
 	c.mutex.Lock()

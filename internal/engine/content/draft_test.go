@@ -7,14 +7,16 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/diskcache"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -187,8 +189,10 @@ func TestCompactionBoundsTheExtents(t *testing.T) {
 }
 
 func TestCachesFetchOnlyMissingBlocks(t *testing.T) {
-	disk, err := StartDiskCache(t.Context(), t.TempDir(), 4<<20)
+	directory := t.TempDir()
+	disk, err := diskcache.Open(directory, "cluster", 5<<20)
 	require.NoError(t, err)
+	defer disk.WaitForWrites()
 	store, source := newTestSource(NewCache(2<<20, disk))
 	d, data := NewDraft(NewVersion(source, nil), store, &SpoolSpace{MaxMemoryBytes: 1 << 30}), makeData(1, 4<<20)
 	require.NoError(t, d.WriteAt(data, 0))
@@ -197,17 +201,16 @@ func TestCachesFetchOnlyMissingBlocks(t *testing.T) {
 	require.EqualValues(t, blockSize, store.downloadedBytes)
 
 	requireContent(t, data, version)
-	require.Eventually(t, func() bool {
-		disk.mutex.Lock()
-		defer disk.mutex.Unlock()
-		return len(disk.slots) == disk.slotCount
-	}, time.Minute, time.Millisecond)
+	disk.WaitForWrites()
 	requireContent(t, data, version)
 	require.EqualValues(t, len(data), store.downloadedBytes)
 	require.LessOrEqual(t, source.Cache.GetMemorySize(), int64(2<<20))
 
-	_, err = disk.file.WriteAt(make([]byte, 4<<20), 0)
+	cached, err := os.ReadDir(directory)
 	require.NoError(t, err)
+	for _, entry := range cached {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, entry.Name()), make([]byte, blockSize+diskcache.ChecksumSize), 0o600))
+	}
 	store.setError(io.ErrClosedPipe)
 	require.ErrorIs(t, version.ReadAt(t.Context(), make([]byte, 10), 0), io.ErrClosedPipe)
 	store.setError(nil)

@@ -21,10 +21,13 @@ func (c *Cache) shouldFetchPiece(source *Source, extent history.Extent) bool {
 	}
 	first := blockKey{allocation: source.Allocation, blob: extent.Blob, offset: extent.Offset / blockSize * blockSize}
 	last := first.withOffset((extent.Offset + extent.Length - 1) / blockSize * blockSize)
+	if c.hasDiskBlock(first) || (last != first && c.hasDiskBlock(last)) {
+		return false
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, key := range [...]blockKey{first, last} {
-		if c.blocks[key] != nil || c.piecedBlocks[key] || c.disk.hasBlock(key) {
+		if c.blocks[key] != nil || c.piecedBlocks[key] {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -94,4 +95,16 @@ func (s *spool) releaseSpace() {
 	if s.file != nil {
 		_ = s.file.Close() // The content is discarded.
 	}
+}
+
+// createUnlinkedFile returns a file whose space the kernel frees even if the process is killed.
+func createUnlinkedFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "temporary-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }

@@ -52,7 +52,7 @@ func (n *Node) ListIdentifyingDirectories() (directories []*Node) {
 // ConfirmDirectory returns ErrOutdatedNode if something else has taken the path of n. It reads nothing if that was ruled out
 // at minVersion or later. A rename writes all files that it moves, so for one file, minVersion need only be that file's version.
 func (n *Node) ConfirmDirectory(ctx context.Context, minVersion uint64) error {
-	if n.volume == nil || n.volume.IsSnapshot() {
+	if n.volume == nil {
 		return nil
 	}
 	isRead := map[*Node]bool{}

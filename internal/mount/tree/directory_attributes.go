@@ -42,7 +42,7 @@ func (n *Node) RecordNameChange() {
 
 // ApplyNameChanges returns the mtime and the ctime that n shows, given the stored ones. The caller holds the mutex.
 func (n *Node) ApplyNameChanges(modTime, changeTime time.Time) (_, _ time.Time) {
-	if !n.FileType.IsDir() || n.volume == nil || n.volume.IsSnapshot() {
+	if !n.FileType.IsDir() || n.volume == nil {
 		return modTime, changeTime
 	}
 	change, isChanged := n.volume.directoryTimes.changes[n.GetInode()]

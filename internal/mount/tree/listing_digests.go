@@ -45,9 +45,6 @@ func (d *ListingDigest) AddPage(path string, answer *history.Answer, startedAt t
 // RecordListing takes a complete listing of the directory n. Other names than in the last one change its time.
 // The caller holds the mutex.
 func (n *Node) RecordListing(digest ListingDigest) (hasChanged bool) {
-	if n.volume.IsSnapshot() {
-		return false
-	}
 	listings := n.volume.directoryTimes.listings
 	known, isKnown := listings[n.GetInode()]
 	digest.storedModTime = n.Entry.Attributes[posixattr.ModTimeKey]

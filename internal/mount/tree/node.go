@@ -19,7 +19,7 @@ type Node struct {
 	// Owner is the file system's state of the inode.
 	Owner Owner
 	tree  *Tree
-	// volume is nil for the directory of all allocations, and for a directory of snapshots.
+	// volume is nil for the directory of all allocations.
 	volume *Volume
 
 	// The mutex guards the fields below. A node that has lost its name keeps parent and name, which then locate its conflict copy.
@@ -66,7 +66,7 @@ const (
 	identityLost
 )
 
-// IsVolumeRoot reports whether n is the mounted directory of an allocation or a snapshot.
+// IsVolumeRoot reports whether n is the mounted directory of an allocation.
 func (n *Node) IsVolumeRoot() bool { return n.Parent == nil || n.Parent.volume == nil }
 
 // IsSubdirectory reports whether n is a directory below the root of its volume.
@@ -107,9 +107,6 @@ func (n *Node) GetPath() string {
 
 // GetInode returns the inode number that programs see.
 func (n *Node) GetInode() uint64 {
-	if n.volume == nil && n.Parent != nil {
-		return n.Entry.FileID ^ n.Parent.volume.InodeMask
-	}
 	if n.volume == nil {
 		return rootID
 	}

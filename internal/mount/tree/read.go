@@ -29,9 +29,6 @@ func CheckName(parentPath, name string, suffixLength int) error {
 
 // ReadName reads what is stored under a name of n, with one quorum read.
 func (n *Node) ReadName(ctx context.Context, name string, withData bool) (Entry, error) {
-	if found, isKnown := n.findUnchangingEntry(name); isKnown {
-		return found, nil
-	}
 	v := n.volume
 	if err := v.PathLock.Acquire(ctx, SharedWeight); err != nil {
 		return Entry{}, err
@@ -78,20 +75,6 @@ func (n *Node) readOwnEntry(ctx context.Context) (found Entry, err error) {
 		n.tree.runLocked(func() { isRenamed = n.Parent != parent || n.Name != name })
 	}
 	return found, err
-}
-
-// findUnchangingEntry returns what an earlier read has found under a name in a snapshot.
-func (n *Node) findUnchangingEntry(name string) (found Entry, isKnown bool) {
-	if !n.volume.IsSnapshot() {
-		return Entry{}, false
-	}
-	n.tree.runLocked(func() {
-		if child := n.Children[name]; child != nil {
-			found, isKnown = child.Entry, child.FileType.IsDir() || child.Entry.Content != nil
-		}
-	})
-	found.ReadAt = time.Now()
-	return found, isKnown
 }
 
 // readPath returns the file at path, else the symbolic link, else the directory. A path that ends with a slash is only a marker.

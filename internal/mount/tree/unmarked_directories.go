@@ -41,7 +41,7 @@ func (n *Node) CheckUnmarkedDirectories(ctx context.Context, minVersion uint64, 
 		for _, ancestor := range n.ListIdentifyingDirectories() {
 			if ancestor.identity == identityLost {
 				checks.Go(func() error { return ErrOutdatedNode })
-			} else if ancestor.unmarkedVersion != 0 && ancestor.unmarkedVersion < minVersion && !ancestor.volume.IsSnapshot() {
+			} else if ancestor.unmarkedVersion != 0 && ancestor.unmarkedVersion < minVersion {
 				checks.Go(func() error { return ancestor.confirmUnmarkedDirectory(ctx, isCreation) })
 			}
 		}

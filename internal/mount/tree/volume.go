@@ -23,7 +23,7 @@ const (
 	ExclusiveWeight = math.MaxInt32
 )
 
-// Volume is the names of one mounted allocation or snapshot. Its ID is fixed, because its versions mean nothing in another.
+// Volume is the names of one mounted allocation. Its ID is fixed, because its versions mean nothing in another.
 type Volume struct {
 	content.Store
 	tree *Tree
@@ -67,9 +67,6 @@ type shownID struct {
 func MakeInodeMask(allocationName string) uint64 {
 	return xxh3.HashString(allocationName) % history.ProposedFileIDBit
 }
-
-// IsSnapshot reports whether v shows one fixed version.
-func (v *Volume) IsSnapshot() bool { return v.Handle.GetPinnedVersion() != nil }
 
 // scanLog reports whether a batch from firstVersion to lastVersion has applied a change that isMatch selects.
 // isMatch gets only kinds and paths, and may get only the changes that write prefix.

@@ -1,6 +1,4 @@
-//go:build linux
-
-package mount
+package frames
 
 import (
 	"testing"
