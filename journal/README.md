@@ -42,6 +42,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [data-allocations](data-allocations.md) | A large allocation stores content in other groups | Current |
 | [wide-batches](wide-batches.md) | Each member gets two fragments of a small file, so eight accepts decide | Superseded in part by [one-round-on-seven.md](one-round-on-seven.md), for small batches |
 | [one-round-on-seven](one-round-on-seven.md) | Each member gets three fragments of a small file, so any seven accepts decide | Current |
+| [base-version-in-doubt](base-version-in-doubt.md) | A commit dates its decision, and a write in doubt waits for it | Current |
 
 ## Engine and transport
 

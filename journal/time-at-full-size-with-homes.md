@@ -5,7 +5,7 @@ Status: record
 **The question for the cluster:** do the fixes after [the last run](time-at-full-size-first-changes.md) let all 30,000 clients log in, do stable homes end the failure of the busiest allocation, and what do idle ballots gain? One machine cannot hold these clients' connections.
 
 **The answer: all clients log in, and up to 12,500 op/s no operation fails, with a p99 within twice the limit. At 25,000 op/s, 2.6 to 5.4% still fail, mostly saves through homes.**
-One answer was wrong: [a false conflict](bugs/open-false-conflict-under-overload.md) at four times the load.
+One answer was wrong: [a false conflict](bugs/false-conflict-under-overload.md) at four times the load.
 
 **Method.** Commit e984ad94, once, with the sizes and phases of the last run, on other VMs. So the two compare only through their echoes.
 At 25,000 op/s some generator machines were saturated, and the echoes' own p99 was 5 to 21 s. The p99 of those phases measures the generators as much as the store.

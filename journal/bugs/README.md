@@ -271,6 +271,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Stalled downloads held their read-ahead](stalled-downloads.md)
 - [A stalled reader of the log stopped a server](stalled-log-stops-server.md)
 - [A stalled save of a paused writer is replaced without a conflict](stalled-save-is-replaced.md)
+- [A save got a false conflict under overload](false-conflict-under-overload.md)
+- [A save was refused because two new members had no logs](admitted-member-refused-save.md)
 - [The status counted a gateway that refused connections](starting-gateway-counted.md)
 - [A new leader reported a running gateway as down](new-leader-missed-gateway.md)
 - [The status misjudged whether saves work](status-misjudges-saves.md)
@@ -484,5 +486,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A read failed with no reply from any member](first-read-without-replies.md)
 - Open: [An allocation with thousands of clients does not recover from a stall](open-busy-allocation-does-not-recover.md)
 - [An editor outside the PID namespace that forked during its save replaced another](mount-hidden-editor-forks.md)
-- Open: [A save got a false conflict under overload](open-false-conflict-under-overload.md)
 - [Uploads without a write quorum were once refused after 8 s](refusal-after-eight-seconds.md)

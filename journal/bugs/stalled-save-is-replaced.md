@@ -33,6 +33,7 @@ On real processes, it gave a conflict in 3 of 16 combinations of outage and inte
 The result is never above that of the earlier rule, so the commit in one delayed report cannot outweigh five members that lacked the batch.
 
 **The price** is a false conflict if no reporter had the commit and fewer than 7 held the batch, as when one of exactly 7 holders is silent or has an old disk. The reports then equal those of the stalled save, so no rule can separate them.
+[Dated commits](../base-version-in-doubt.md) have since reduced that to a coordinator that fails too, and have replaced the wait and the rule for short logs below.
 A refusal destroys nothing, and a repetition succeeds. The answer is a conflict, not *unavailable*, because ordinary overlapping saves beside an absent member give the same reports.
 
 **A wrong first version** ignored each log that begins after the write's start. A restart of all members, which loses the unsynced commit, then gave a conflict where `TestWriteWhoseEvidenceIsGoneReplacesNoFile` expects an uncertain base.

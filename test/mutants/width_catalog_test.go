@@ -6,6 +6,8 @@ const (
 	quorumFile    = "replication/quorum/quorum.go"
 	absenceFile   = "replication/quorum/absence.go"
 	baseBoundFile = "replication/quorum/base.go"
+	baseWaitFile  = "replication/coordinator/base_wait.go"
+	baseReadFile  = "replication/coordinator/base_read.go"
 	widthFile     = "replication/coordinator/width.go"
 
 	modelTest    = "test/model.TestCorrectVariantsHaveNoViolation"
@@ -19,7 +21,8 @@ var (
 	tripleOnSix        = []edit{{quorumFile, "return w.getMinFastQuorum()", "return 6"}}
 	tripleIsOverlooked = []edit{{absenceFile, "spareCount := cluster.MemberCount - width.", "spareCount := cluster.MemberCount - Double."}}
 	witnessesNeedSlack = []edit{{absenceFile, "a.WitnessCount > ToleratedCount }", "a.WitnessCount > ToleratedCount+1 }"}}
-	ambiguityIsTrusted = []edit{{baseBoundFile, "return min(supported, possible), possible", "return possible, possible"}}
+	ambiguityIsTrusted = []edit{{baseBoundFile, "Supported: min(supported, possible),", "Supported: possible,"}}
+	dateIsIgnored      = []edit{{baseBoundFile, "min(report.Dated, unrefuted)", "0"}}
 	sixHoldersSuffice  = []edit{{baseBoundFile, "[len(reports)-cluster.WriteQuorum]", "[len(reports)-cluster.DataCount]"}}
 )
 
@@ -48,11 +51,24 @@ var _ = registerMutants([]mutant{
 	{"ambiguous-batch-is-in-the-base-in-simulator", simulatorTest, ambiguityIsTrusted},
 	{"six-holders-are-evidence", "TestStalledSaveOfAPausedWriterConflicts", sixHoldersSuffice},
 	{"holders-are-no-evidence-in-simulator", simulatorTest, []edit{{baseBoundFile, "return r.Held", "return 0"}}},
-	{"commit-is-no-evidence-in-model", conflictModelTest, []edit{{baseBoundFile, "report.Committed)", "0*report.Committed)"}}},
-	{"ambiguous-base-awaits-no-report", "TestAmbiguousBaseWaitsForTheSeventhHolder", []edit{
-		{termBaseFile, "base.IsUncertain || base.isAmbiguous ||", "base.IsUncertain ||"},
+	{"commit-is-no-evidence-in-model", conflictModelTest, []edit{{baseBoundFile, "report.Committed,", "0*report.Committed,"}}},
+	{"date-is-no-evidence-in-model", conflictModelTest, dateIsIgnored},
+	{"date-is-no-evidence-in-simulator", simulatorTest, dateIsIgnored},
+	{"date-outweighs-four-members", "TestDateDoesNotOutweighFourMembersThatLackedTheBatch", []edit{
+		{baseBoundFile, "min(report.Dated, unrefuted)", "report.Dated"},
 	}},
-	{"ambiguous-base-is-read-once", "TestSaveBeforeTheCommitOfItsPredecessorSucceedsWithoutThreeMembers", []edit{
-		{"replication/coordinator/base_read.go", "|| isAmbiguous || (isDelayed", "|| (isDelayed"},
+	{"date-omits-the-lag", "TestDecisionAfterTheStartIsAConflictWithoutAWait", []edit{
+		{"replication/wire/timeline.go", "min(lag, now-repliedAt)", "min(0, now-repliedAt)"},
 	}},
+	{"accept-has-no-date", "TestPiggybackedCommitHasADate", []edit{{"replication/coordinator/send.go", "DecisionLag:   m.decisionLag,", ""}}},
+	{"admitted-member-makes-a-base-uncertain", "TestAdmittedMembersDoNotMakeABaseUncertain", []edit{
+		{baseRuleFile, "!quorum.IntersectsWriteQuorum(lowest.exactReporters.Count())", "true"},
+	}},
+	{"lost-dates-are-a-conflict", "TestRestartOfAllHoldersDuringASaveMakesItsBaseUncertain", []edit{
+		{baseBoundFile, "return memberCount > ToleratedCount", "return memberCount >= ToleratedCount"},
+	}},
+	{"doubt-awaits-no-report", "TestDoubtWaitsForASlowHolder", []edit{{baseWaitFile, "t.probed|need.uncommitted", "need.uncommitted"}}},
+	{"doubt-awaits-no-commit", "TestDoubtWaitsForADelayedCommit", []edit{{baseWaitFile, "c.requestLogs(t, need.uncommitted)", ""}}},
+	{"read-awaits-no-report", "TestDoubtWaitsForASlowHolder", []edit{{baseReadFile, "(now < r.options.doubtDeadline &&", "(false &&"}}},
+	{"read-awaits-no-commit", "TestDoubtWaitsForADelayedCommit", []edit{{baseReadFile, "result.Base.uncommitted != 0", "false"}}},
 })

@@ -104,6 +104,7 @@ func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt)
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
 		hadTail, knownVersion := entry.hasTail(), entry.replica.GetHead().Version
 		reply := entry.replica.Accept(request)
+		entry.replica.RecordDecisionLag(request.Decided, request.DecisionLag, n.env.Clock.GetElapsed)
 		if reply.Status == wire.StatusPreempted && request.Fallback != nil {
 			reply.Fallback = n.handlePrepare(entry, request.Fallback, now)
 		}
@@ -178,6 +179,7 @@ func (n *Node) serveCommit(request *wire.Commit, responder Responder, a attempt)
 		n.unlockReplica(entry)
 		return statusDeferred
 	}
+	entry.replica.RecordDecisionLag(request.Decided, request.DecisionLag, n.env.Clock.GetElapsed)
 	entry.replica.RecordAbandonment(request.Abandoned)
 	if late := request.Late; late != nil && late.RunID == n.runID && late.Time <= n.env.Clock.GetElapsed() {
 		entry.replica.RecordLateDecision(late)

@@ -23,7 +23,7 @@ var probeQuery = history.Query{Kind: history.QueryFile, Path: "/"}
 
 // baseEvidence is what a term knows of past acknowledgements. Prepare supplies it, so a healthy write sends nothing for it.
 type baseEvidence struct {
-	// reports cover the time until the kept batches are decided. Their members have promised the ballot, and acknowledge no earlier one.
+	// reports cover the time until the kept batches are decided, if their members have promised the ballot, and so acknowledge no earlier one.
 	reports    baseReports
 	recovered  knownHistory
 	preparedAt time.Duration
@@ -70,8 +70,8 @@ func (e *baseEvidence) findBase(startedAt time.Duration) Base {
 		}
 	}
 	base := Base{IsUncertain: true}
-	if len(e.reports) >= cluster.DataCount {
-		base = e.reports.findBase(startedAt, e.recovered)
+	if reports := e.reports.selectValid(startedAt); reports.getReporters().Count() >= cluster.DataCount {
+		base = reports.findBase(startedAt, e.recovered)
 	}
 	base.Version = max(base.Version, decidedVersion)
 	return base
@@ -109,36 +109,6 @@ func (c *Coordinator) getLogAge() (age time.Duration) {
 		return age + homeLogMargin
 	}
 	return age + maxReportWait
-}
-
-// shouldAwaitReports reports whether a term that has its verdict should wait for logs which may correct a base version.
-// It asks all members again, because a slow Prepare may have waited in their sockets, or have preceded an abandonment.
-func (c *Coordinator) shouldAwaitReports(t *term) bool {
-	p := t.prepare
-	if p.reportDeadline == 0 {
-		wasSlow := p.quorumAt-p.startedAt > maxReportDelay
-		recovered := p.plan.describeHistory()
-		var wait time.Duration
-		for _, s := range c.queue {
-			if s.BaseVersionFixed || !s.Operation.MayConflict() {
-				continue
-			}
-			base, age := t.evidence.reports.findBase(s.startedAt, recovered), c.now-s.startedAt
-			if base.IsUncertain || base.isAmbiguous || (!base.isSettled && age > maxReportDelay) {
-				wait = max(wait, getReportWait(age, base.isAmbiguous))
-			}
-		}
-		if t.evidence.isDelayed = wait == 0 && wasSlow; wait == 0 {
-			return false
-		}
-		p.reportDeadline = min(c.now, p.quorumAt+briefVoteWait) + wait
-		slots := cluster.AllSlots
-		if !wasSlow {
-			slots &^= p.getAnswered()
-		}
-		c.sendProbes(t, slots, &wire.Read{Allocation: c.allocation, Query: probeQuery, WithLog: true, LogAge: c.getLogAge()})
-	}
-	return mayGainReport(c.env.Transport, t.group, t.probed) && !c.waitUntil(p.reportDeadline)
 }
 
 // probeIfStalled lets an active term without progress learn that it is fenced. It then abandons its undecided batches.
@@ -181,10 +151,12 @@ func (c *Coordinator) sendProbes(t *term, slots cluster.SlotSet, request *wire.R
 			t.probed.Remove(slot)
 			switch {
 			case c.term != t || wire.GetReplyError(reply.Status, err) != nil:
-			case reply.Promised == t.ballot:
-				t.evidence.reports.addReport(baseReport{slot: slot, runID: reply.RunID, log: reply.Log, sentAt: sentAt, receivedAt: c.now})
-			case t.isActive() && t.ballot.IsBelow(reply.Promised):
+			case t.ballot.IsBelow(reply.Promised):
 				c.observeRefusal(t, slot, wire.StatusPreempted, reply.Promised)
+			default:
+				t.evidence.reports.addReport(baseReport{
+					slot: slot, runID: reply.RunID, log: reply.Log, sentAt: sentAt, receivedAt: c.now, isUnfenced: reply.Promised != t.ballot,
+				})
 			}
 		})
 	}
@@ -206,6 +178,18 @@ func (c *Coordinator) announceAbandonment(t *term) {
 	}
 }
 
+// recordDecisionLags lets the acceptors date the decision of entry, if W Accepts decide it. Each of them can then prove
+// that it preceded a write, although other acceptors have failed and the Commit arrives only after the write's start.
+func (t *term) recordDecisionLags(entry *chainEntry, now time.Duration) {
+	isDated := t.getFastQuorum(entry) == cluster.WriteQuorum
+	for slot := range t.members {
+		m := &t.members[slot]
+		if m.decisionLag = 0; isDated && m.accepted >= entry.batch.Version {
+			m.decisionLag = max(wire.GetAge(now, entry.acceptedAt[slot]), time.Nanosecond)
+		}
+	}
+}
+
 // announceLateDecision tells the members when a stalled term has decided their batches.
 // By their replies alone, those might have been acknowledged before the writes that began meanwhile.
 func (c *Coordinator) announceLateDecision(t *term, decided history.Head) {
@@ -214,7 +198,7 @@ func (c *Coordinator) announceLateDecision(t *term, decided history.Head) {
 		late := &wire.LateDecision{
 			Ballot: t.ballot, Version: t.getAcknowledgedVersion(), RunID: t.witnesses[slot], Time: m.memberTime + wire.GetAge(c.now, m.repliedAt),
 		}
-		request := &wire.Commit{Allocation: c.allocation, Decided: decided, Late: late}
+		request := &wire.Commit{Allocation: c.allocation, Decided: decided, DecisionLag: m.decisionLag, Late: late}
 		c.env.Transport.Send(t.group.Members[slot].Node, wire.ClassForeground, request)
 	}
 }

@@ -9,27 +9,38 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// maxBaseReads bounds the reads of one ReadWithBase.
-const maxBaseReads = 4
+// maxUncertainReads bounds the reads of a ReadWithBase whose result stays uncertain although it awaits no commit.
+const maxUncertainReads = 4
 
 // ReadWithBase is Read that also sets ReadResult.Base, for a write that began at the elapsed time startedAt.
 // A write needs it if it may outlast the members' logs. deadline is ReadOptions.Deadline.
 func (c *Coordinator) ReadWithBase(query history.Query, startedAt, deadline time.Duration, done func(*ReadResult, error)) {
-	c.readBase(ReadOptions{Query: query, Deadline: deadline, writeStartedAt: &startedAt}, 1, done)
-}
-
-func (c *Coordinator) readBase(options ReadOptions, readCount int, done func(*ReadResult, error)) {
+	options := ReadOptions{Query: query, Deadline: deadline, writeStartedAt: &startedAt}
 	c.Read(options, func(result *ReadResult, err error) {
+		now := c.env.Clock.GetElapsed()
 		// A write may have been decided during a delay. Only the members that lacked it at first can show that.
-		isDelayed := readCount == 1 && c.env.Clock.GetElapsed()-*options.writeStartedAt > maxReportDelay
-		// The first read asks too few members to find W holders of a batch.
-		isAmbiguous := err == nil && result.Base.isAmbiguous && !options.isBaseAmbiguous
-		if err == nil && readCount < maxBaseReads && (result.Base.IsUncertain || isAmbiguous || (isDelayed && !result.Base.isSettled)) {
-			options.asksAllMembers, options.isBaseAmbiguous = true, options.isBaseAmbiguous || isAmbiguous
-			c.readBase(options, readCount+1, done)
+		if err != nil || (!result.Base.isInDoubt() && (result.Base.isSettled || now-startedAt <= maxReportDelay)) {
+			done(result, err)
 			return
 		}
-		done(result, err)
+		// The first read asks too few members to find W holders of a batch.
+		options.asksAllMembers, options.doubtDeadline = true, now+getDoubtWait(c.env, c.env.Directory.GetGroup(c.allocation.Group))
+		c.repeatBaseRead(options, now, 2, done)
+	})
+}
+
+// repeatBaseRead runs read number readCount, and further ones while a commit may resolve a doubt that began at doubtedAt.
+func (c *Coordinator) repeatBaseRead(options ReadOptions, doubtedAt time.Duration, readCount int, done func(*ReadResult, error)) {
+	c.Read(options, func(result *ReadResult, err error) {
+		now, repeatRead := c.env.Clock.GetElapsed(), func() { c.repeatBaseRead(options, doubtedAt, readCount+1, done) }
+		switch {
+		case err == nil && result.Base.uncommitted != 0 && now < options.doubtDeadline:
+			c.env.Clock.AfterFunc(getPollInterval(now-doubtedAt), repeatRead)
+		case err == nil && result.Base.IsUncertain && readCount < maxUncertainReads:
+			repeatRead()
+		default:
+			done(result, err)
+		}
 	})
 }
 
@@ -37,16 +48,19 @@ func (r *quorumRead) findBase(version uint64) Base {
 	return r.reports.findBase(*r.options.writeStartedAt, knownHistory{decidedVersion: version, lastVersion: version})
 }
 
-// shouldAwaitBaseReports reports whether a prompt reply may correct the base version of a read that has its quorum.
+// shouldAwaitBaseReports reports whether a further reply may correct the base version of a read that has its quorum.
 func (r *quorumRead) shouldAwaitBaseReports() bool {
 	if !r.options.asksAllMembers || r.phase != phaseQuorum {
 		return false
 	}
 	env := r.coordinator.env
 	now := env.Clock.GetElapsed()
-	r.baseDeadline = cmp.Or(r.baseDeadline, now+getReportWait(now-*r.options.writeStartedAt, r.options.isBaseAmbiguous))
-	pending := cluster.AllSlots &^ (r.rule.replied | r.errors.FindFailed(nil))
-	return now < r.baseDeadline && mayGainReport(env.Transport, r.group, pending)
+	r.baseDeadline = cmp.Or(r.baseDeadline, now+getReportWait(now-*r.options.writeStartedAt))
+	if !mayGainReport(env.Transport, r.group, cluster.AllSlots&^(r.rule.replied|r.errors.FindFailed(nil))) {
+		return false
+	}
+	return now < r.baseDeadline ||
+		(now < r.options.doubtDeadline && r.findBase(max(r.rule.decidedVersion, r.rule.getAwaitedVersion())).isInDoubt())
 }
 
 // versionRefresh lets concurrent writes share one read.

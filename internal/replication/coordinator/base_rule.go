@@ -13,21 +13,14 @@ import (
 // A write's base version is the highest one that may have been acknowledged when the write began. The members' logs of their
 // replies give it at any later time, with no common clock. test/model/conflicts checks this rule.
 
-const (
-	// A report dates a write too late by the travel time of its request. After maxReportDelay, new reports may be much better.
-	maxReportDelay = 25 * time.Millisecond
-	// maxReportWait bounds the wait for those.
-	maxReportWait = 250 * time.Millisecond
-	// ambiguousReportWait is the minimum wait for the reports that an ambiguous base version needs to avoid a false conflict.
-	ambiguousReportWait = 100 * time.Millisecond
-)
-
 // baseReport is one member's log. The request arrived between the elapsed times sentAt and receivedAt.
 type baseReport struct {
 	slot               cluster.Slot
 	runID              cluster.RunID
 	log                *wire.ReplyLog
 	sentAt, receivedAt time.Duration
+	// isUnfenced means that the member has not promised the term's ballot, so the log is complete only until sentAt.
+	isUnfenced bool
 }
 
 // findEntry returns what the member had acknowledged at the elapsed time startedAt, or slightly later.
@@ -42,6 +35,22 @@ func (r *baseReports) addReport(report baseReport) {
 	if report.log != nil && len(report.log.Entries) > 0 {
 		*r = append(*r, report)
 	}
+}
+
+// selectValid returns the reports that hold for a write which began at startedAt.
+func (r baseReports) selectValid(startedAt time.Duration) baseReports {
+	isOutdated := func(report baseReport) bool { return report.isUnfenced && report.sentAt < startedAt }
+	if !slices.ContainsFunc(r, isOutdated) {
+		return r
+	}
+	return slices.DeleteFunc(slices.Clone(r), isOutdated)
+}
+
+func (r baseReports) getReporters() (reporters cluster.SlotSet) {
+	for _, report := range r {
+		reporters.Add(report.slot)
+	}
+	return reporters
 }
 
 // knownHistory is the history to which a base version refers.
@@ -73,7 +82,13 @@ type Base struct {
 	isSettled bool
 	// isAmbiguous means that Version omits a batch of width 3 for lack of positive evidence, which a further report may give.
 	isAmbiguous bool
+	// maxVersion is the highest that may have been acknowledged.
+	maxVersion uint64
+	// uncommitted members held a version that is in doubt, and have yet to receive its Commit or its abandonment.
+	uncommitted cluster.SlotSet
 }
+
+func (b Base) isInDoubt() bool { return b.IsUncertain || b.isAmbiguous }
 
 // findBase returns the base version in known of a write that began at startedAt.
 func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base {
@@ -90,6 +105,7 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 		if isExact {
 			provenVersion = max(provenVersion, min(heldVersion, commonVersion))
 			lowest.addEvidence(report.slot, tripleVersion, sent.Committed)
+			lowest.addDate(report.slot, max(sent.Dated, sent.Committed), report.log.Committed)
 		}
 		if earlier, isKnown := report.log.FindEntry(report.receivedAt - startedAt); isKnown {
 			decidedVersion = max(decidedVersion, earlier.Committed)
@@ -97,20 +113,44 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 		lowest.addEntry(report.slot, sent)
 		assumed.addEntry(report.slot, sent)
 	}
-	supported, possible := lowest.computeBounds()
-	limit := min(max(min(possible, r.findWitnessedBound(startedAt, known)), decidedVersion), possibleVersion, known.lastVersion)
-	assumedVersion, _ := assumed.computeBounds()
-	bound := min(max(supported, assumedVersion, decidedVersion), limit)
-	provenVersion = min(provenVersion, max(supported, decidedVersion))
-	return Base{
-		Version: min(bound, provenVersion), IsUncertain: provenVersion < bound, isSettled: bound <= decidedVersion, isAmbiguous: bound < limit,
+	bounds := lowest.computeBounds()
+	limit := min(max(min(bounds.Possible, r.findWitnessedBound(startedAt, known)), decidedVersion), possibleVersion, known.lastVersion)
+	bound := max(bounds.Supported, decidedVersion)
+	provenVersion = min(provenVersion, bound)
+	if !quorum.IntersectsWriteQuorum(lowest.exactReporters.Count()) {
+		// All members that decided a batch may have lost its date. Otherwise one with a short log counts as silent.
+		bound = max(bound, assumed.computeBounds().Supported)
 	}
+	bound = min(bound, limit)
+	base := Base{
+		Version: min(bound, provenVersion), IsUncertain: provenVersion < bound, isSettled: bound <= decidedVersion, isAmbiguous: bound < limit,
+		maxVersion: limit,
+	}
+	base.uncommitted = r.findUncommitted(startedAt, base.Version, max(bound, min(limit, bounds.Unrefuted)))
+	return base
+}
+
+// findUncommitted returns the members whose last report has a tentative version above baseVersion and up to maxVersion at startedAt.
+func (r baseReports) findUncommitted(startedAt time.Duration, baseVersion, maxVersion uint64) (uncommitted cluster.SlotSet) {
+	if maxVersion <= baseVersion {
+		return 0
+	}
+	for _, report := range r {
+		sent, isExact := report.findEntry(startedAt)
+		uncommitted.Remove(report.slot)
+		if isExact && min(max(sent.Accepted, sent.Certified, sent.Triple), maxVersion) > max(baseVersion, report.log.Committed) {
+			uncommitted.Add(report.slot)
+		}
+	}
+	return uncommitted
 }
 
 // lowestReports has the lowest versions among each member's reports, because a delayed one dates a write too late.
 type lowestReports struct {
 	reporters, exactReporters cluster.SlotSet
 	reports                   [cluster.MemberCount]quorum.BaseReport
+	// finalDates members have reported a commit above Dated, so a further report could raise Dated only by its delay.
+	finalDates cluster.SlotSet
 }
 
 func (l *lowestReports) addEntry(slot cluster.Slot, sent wire.Acknowledgements) {
@@ -131,10 +171,20 @@ func (l *lowestReports) addEvidence(slot cluster.Slot, held, committed uint64) {
 	report.Held, report.Committed = held, committed
 }
 
-// computeBounds returns the results of quorum.FindBaseBounds, or no bound for fewer than K reporters.
-func (l *lowestReports) computeBounds() (supported, possible uint64) {
+// addDate takes the reports of a member in the order of their arrival. Only a later one may have the Commit that dates a decision.
+func (l *lowestReports) addDate(slot cluster.Slot, datedVersion, committedVersion uint64) {
+	if report := &l.reports[slot]; !l.finalDates.Has(slot) || datedVersion < report.Dated {
+		report.Dated = datedVersion
+	}
+	if committedVersion > datedVersion {
+		l.finalDates.Add(slot)
+	}
+}
+
+// computeBounds returns the result of quorum.FindBaseBounds, or no bound for fewer than K reporters.
+func (l *lowestReports) computeBounds() quorum.BaseBounds {
 	if l.reporters.Count() < cluster.DataCount {
-		return history.NoBaseVersion, history.NoBaseVersion
+		return quorum.BaseBounds{Supported: history.NoBaseVersion, Possible: history.NoBaseVersion}
 	}
 	reports := make([]quorum.BaseReport, 0, cluster.MemberCount)
 	for slot := range l.reporters.All() {
@@ -160,18 +210,4 @@ func (r baseReports) findWitnessedBound(startedAt time.Duration, known knownHist
 		}
 	}
 	return history.NoBaseVersion
-}
-
-// getReportWait returns how long a write of age waits for further reports.
-func getReportWait(age time.Duration, isAmbiguous bool) time.Duration {
-	if isAmbiguous {
-		return min(max(age/2, ambiguousReportWait), maxReportWait)
-	}
-	return min(max(age/2, briefVoteWait), maxReportWait)
-}
-
-// mayGainReport reports whether to wait for a pending member. Only all four that lacked a batch show that it waited
-// for its seventh member. A slow member is awaited too, because it may have just resumed.
-func mayGainReport(transport wire.Transport, group *cluster.Group, pending cluster.SlotSet) bool {
-	return pending&^getGroupHealth(transport, group).getUnresponsive() != 0
 }

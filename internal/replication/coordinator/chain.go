@@ -248,6 +248,7 @@ func (c *Coordinator) decideBatches(t *term) {
 		return
 	}
 	last := undecided[len(undecided)-1]
+	t.recordDecisionLags(last, c.now)
 	if c.now-max(undecided[0].createdAt, t.decidedAt) > max(stallProbeInterval, 2*t.decisionTime) {
 		c.announceLateDecision(t, last.batch.GetHead())
 	}

@@ -38,8 +38,8 @@ type preparation struct {
 	startedAt, retryAt time.Duration
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
-	// reportDeadline, unless 0, ends the wait of shouldAwaitReports.
-	reportDeadline time.Duration
+	// reportWait is nil until shouldAwaitReports waits.
+	reportWait *reportWait
 	// plan and planError are the verdict on the present votes.
 	plan      *recoveryPlan
 	planError error

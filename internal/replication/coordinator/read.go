@@ -41,8 +41,8 @@ type ReadOptions struct {
 	// writeStartedAt is set by ReadWithBase. asksAllMembers also waits briefly for each responsive one.
 	writeStartedAt *time.Duration
 	asksAllMembers bool
-	// isBaseAmbiguous is Base.isAmbiguous of an earlier read, and extends that wait.
-	isBaseAmbiguous bool
+	// doubtDeadline replaces the end of that wait while the base version is in doubt.
+	doubtDeadline time.Duration
 }
 
 // ReadResult is a decided answer that is no older than any write acknowledged before the read began.

@@ -69,14 +69,17 @@ func newScenario(t *testing.T) *scenario {
 
 // recordReplies extends the members' logs, and returns the present time of their clock.
 func (s *scenario) recordReplies() (now time.Duration) {
-	recordedAt := -time.Minute
-	if s.logClock != nil {
-		now, recordedAt = s.logClock.GetElapsed(), s.logClock.GetElapsed()
-	}
 	for _, member := range s.members {
-		member.replica.RecordReplies(func() time.Duration { return recordedAt })
+		member.replica.RecordReplies(s.getLogTime)
 	}
-	return now
+	return max(s.getLogTime(), 0)
+}
+
+func (s *scenario) getLogTime() time.Duration {
+	if s.logClock == nil {
+		return -time.Minute
+	}
+	return s.logClock.GetElapsed()
 }
 
 // startLogClock dates the members' further replies by the clock of origin.
@@ -354,6 +357,7 @@ func (c *testClient) deliverMessage(message *testMessage) {
 	case wire.KindAccept:
 		request := decodeRequest[wire.Accept](t, message)
 		accepted := member.replica.Accept(request)
+		member.replica.RecordDecisionLag(request.Decided, request.DecisionLag, c.scenario.getLogTime)
 		if reply = accepted; accepted.Status == wire.StatusPreempted && request.Fallback != nil {
 			accepted.Fallback = c.scenario.servePrepare(member, request.Fallback)
 		}
@@ -364,6 +368,7 @@ func (c *testClient) deliverMessage(message *testMessage) {
 	case wire.KindCommit:
 		request := decodeRequest[wire.Commit](t, message)
 		member.replica.Commit(request.Decided)
+		member.replica.RecordDecisionLag(request.Decided, request.DecisionLag, c.scenario.getLogTime)
 		member.replica.RecordAbandonment(request.Abandoned)
 		if message.done == nil {
 			return

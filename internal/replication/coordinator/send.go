@@ -51,6 +51,7 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		Ballot:        t.ballot,
 		Home:          c.options.Home,
 		Decided:       t.decided,
+		DecisionLag:   m.decisionLag,
 		Certified:     t.certifiable,
 		FastPathLimit: t.fastPathLimit,
 		Recovery:      t.certifiable+1 < t.recoveryVersion,
@@ -92,6 +93,11 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		}
 		c.isBusy.Store(reply.IsBusy)
 		m.memberTime, m.repliedAt = reply.Elapsed, c.now
+		for _, entry := range t.getEntriesAbove(m.accepted) {
+			if entry.batch.Version <= last {
+				entry.acceptedAt[slot] = c.now
+			}
+		}
 		m.accepted = max(m.accepted, last)
 		t.upgrade.recordOffer(slot, reply.OfferedFormat)
 		for _, entry := range t.getUndecided() {
@@ -192,7 +198,7 @@ func (c *Coordinator) sendCommits(t *term, health groupHealth) {
 			missed := (health.down | health.slow | t.fenced | t.getFailed()) &^ t.getAcceptors(t.decided.Version)
 			request = &wire.Commit{Allocation: c.allocation, Decided: t.decided, Missed: missed}
 		}
-		m.commitSent = t.decided.Version
+		m.commitSent, request.DecisionLag = t.decided.Version, m.decisionLag
 		c.env.Transport.Send(t.group.Members[slot].Node, wire.ClassForeground, request)
 	}
 }

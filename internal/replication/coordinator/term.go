@@ -82,6 +82,8 @@ type chainEntry struct {
 	// outcomes has more than one element only if a member's state has diverged.
 	outcomes                 []countedOutcome
 	createdAt, certifiableAt time.Duration
+	// acceptedAt has the arrival of each acceptor's first reply.
+	acceptedAt [cluster.MemberCount]time.Duration
 }
 
 type countedOutcome struct {
@@ -106,6 +108,8 @@ type memberProgress struct {
 	caughtUpAt     time.Duration
 	// memberTime was on the member's monotonic clock before its last reply to an Accept, which arrived at repliedAt.
 	memberTime, repliedAt time.Duration
+	// decisionLag is wire.Commit.DecisionLag for the term's last decision.
+	decisionLag time.Duration
 	// relayAt is the earliest start of a historyRelay to the member.
 	relayAt time.Duration
 }

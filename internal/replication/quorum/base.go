@@ -12,14 +12,24 @@ const toleratedOldDisks = 1
 // BaseReport is what one member had acknowledged when a write began. wire.Acknowledgements defines the first three versions.
 type BaseReport struct {
 	Accepted, Certified, Triple uint64
-	// Held and Committed are positive evidence: Triple and the committed version, from a log that reaches back to that instant.
-	Held, Committed uint64
+	// Held, Committed and Dated are positive evidence: Triple, Committed and Dated from a log that reaches back to that instant.
+	Held, Committed, Dated uint64
 }
 
-// FindBaseBounds returns two versions from the reports of K or more members. No version above possible was decided.
-// Those between supported and possible are ambiguous: only Accepts of width 3 may have decided them, no member has reported
-// their commit, and fewer than W have reported them. A batch that waits for its seventh member gives the same reports.
-func FindBaseBounds(reports []BaseReport) (supported, possible uint64) {
+// BaseBounds limits the last version that was decided when a write began.
+type BaseBounds struct {
+	// No version above Possible was decided. Those between Supported and Possible are ambiguous: only Accepts of width 3 may have
+	// decided them, and the reports have no positive evidence. A batch that waits for its seventh member gives the same reports.
+	Supported, Possible uint64
+	// No version above Unrefuted had W such Accepts, unless a reporter has lost one.
+	Unrefuted uint64
+}
+
+// IntersectsWriteQuorum reports whether any memberCount members include one of any W.
+func IntersectsWriteQuorum(memberCount int) bool { return memberCount > ToleratedCount }
+
+// FindBaseBounds takes the reports of K or more members.
+func FindBaseBounds(reports []BaseReport) BaseBounds {
 	sortVersions := func(getVersion func(BaseReport) uint64) []uint64 {
 		versions := make([]uint64, len(reports))
 		for index, report := range reports {
@@ -32,14 +42,16 @@ func FindBaseBounds(reports []BaseReport) (supported, possible uint64) {
 	findBound := func(getAccepted, getCertified func(BaseReport) uint64) uint64 {
 		return max(sortVersions(getAccepted)[MaxOldDiskCount], sortVersions(getCertified)[ToleratedCount+toleratedOldDisks])
 	}
-	possible = findBound(
+	possible := findBound(
 		func(r BaseReport) uint64 { return max(r.Accepted, r.Triple) }, func(r BaseReport) uint64 { return max(r.Certified, r.Triple) })
-	supported = findBound(func(r BaseReport) uint64 { return r.Accepted }, func(r BaseReport) uint64 { return r.Certified })
+	supported := findBound(func(r BaseReport) uint64 { return r.Accepted }, func(r BaseReport) uint64 { return r.Certified })
 	if len(reports) >= cluster.WriteQuorum {
 		supported = max(supported, sortVersions(func(r BaseReport) uint64 { return r.Held })[len(reports)-cluster.WriteQuorum])
 	}
+	unrefuted := sortVersions(func(r BaseReport) uint64 { return r.Triple })[ToleratedCount]
 	for _, report := range reports {
-		supported = max(supported, report.Committed)
+		// A date is too early by the travel time of a reply, so it only replaces the reports of silent members.
+		supported = max(supported, report.Committed, min(report.Dated, unrefuted))
 	}
-	return min(supported, possible), possible
+	return BaseBounds{Supported: min(supported, possible), Possible: possible, Unrefuted: unrefuted}
 }

@@ -189,3 +189,12 @@ func (r *Replica) RecordLateDecision(late *wire.LateDecision) {
 		t.sent.LimitVersionsBefore(late.Version, late.Time)
 	}
 }
+
+// RecordDecisionLag dates the decision of decided in the log. It must precede the RecordLateDecision of the same Commit.
+func (r *Replica) RecordDecisionLag(decided history.Head, lag time.Duration, getElapsed func() time.Duration) {
+	if t := &r.replies; lag > 0 && decided.Version <= r.GetCommitted().Version {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.sent.DateDecision(decided.Version, lag, getElapsed())
+	}
+}

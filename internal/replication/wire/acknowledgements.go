@@ -18,14 +18,16 @@ type Acknowledgements struct {
 	Triple uint64
 	// Committed was known to be decided.
 	Committed uint64
+	// Dated had been decided too, according to a Commit.DecisionLag that arrived later.
+	Dated uint64
 }
 
-// LimitVersions lowers each version except Committed to at most version.
+// LimitVersions lowers each version except Committed and Dated to at most version.
 func (a *Acknowledgements) LimitVersions(version uint64) {
 	a.LimitToEntry(Acknowledgements{Accepted: version, Certified: version, Triple: version})
 }
 
-// LimitToEntry lowers each version except Committed to at most that of limit.
+// LimitToEntry lowers each version except Committed and Dated to at most that of limit.
 func (a *Acknowledgements) LimitToEntry(limit Acknowledgements) {
 	a.Accepted, a.Certified, a.Triple = min(a.Accepted, limit.Accepted), min(a.Certified, limit.Certified), min(a.Triple, limit.Triple)
 }
@@ -70,6 +72,7 @@ func (l *ReplyLog) Code(c *codec.Codec) {
 		codec.Uint(c, &entry.Committed)
 		if c.HasVersion(5) {
 			codec.Uint(c, &entry.Triple)
+			codec.Uint(c, &entry.Dated)
 		}
 	})
 	codec.Uint(c, &l.Committed)

@@ -72,6 +72,31 @@ func (t *Timeline) LimitVersionsBefore(version uint64, instant time.Duration) {
 	}
 }
 
+// DateDecision records that the committed version was decided lag after the first entry that has it as Triple, and by now.
+func (t *Timeline) DateDecision(version uint64, lag, now time.Duration) {
+	replyIndex := len(t.entries)
+	for replyIndex > 0 && t.entries[replyIndex-1].Triple >= version {
+		replyIndex--
+	}
+	if replyIndex == len(t.entries) {
+		return
+	}
+	repliedAt := t.entries[replyIndex].Time
+	decidedAt := repliedAt + max(min(lag, now-repliedAt), 0)
+	index := countEntriesUpTo(t.entries, decidedAt) - 1
+	current := t.entries[index]
+	if max(current.Committed, current.Dated) >= version {
+		return
+	}
+	if decidedAt-current.Time >= timelineResolution && len(t.entries) <= maxTimelineEntries {
+		index++
+		t.entries = slices.Insert(t.entries, index, TimelineEntry{Time: decidedAt, Acknowledgements: current.Acknowledgements})
+	}
+	for ; index < len(t.entries) && t.entries[index].Committed < version; index++ {
+		t.entries[index].Dated = max(t.entries[index].Dated, version)
+	}
+}
+
 func limitVersions(entries []TimelineEntry, version uint64) {
 	for index := range entries {
 		entries[index].LimitVersions(max(version, entries[index].Committed))

@@ -135,8 +135,9 @@ type Accept struct {
 	Ballot     cluster.Ballot
 	// Home is that of Prepare.
 	Home Home
-	// Decided is a piggybacked Commit.
-	Decided history.Head
+	// Decided and DecisionLag are a piggybacked Commit.
+	Decided     history.Head
+	DecisionLag time.Duration
 	// Certified is the version of the certificate, which every Accept carries.
 	Certified uint64
 	// FastPathLimit is the highest of the versions up to the last batch that a fast path may have decided, or may yet decide.
@@ -168,6 +169,7 @@ func (m *Accept) Code(c *codec.Codec) {
 	codec.LimitedSlice(c, &m.Batches, maxAcceptBatches, (*BatchPayload).Code)
 	if c.HasVersion(5) {
 		codec.Optional(c, &m.Fallback, (*Prepare).Code)
+		codec.Int(c, &m.DecisionLag)
 	}
 }
 
@@ -245,6 +247,8 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 type Commit struct {
 	Allocation cluster.AllocationID
 	Decided    history.Head
+	// DecisionLag, unless 0, is the time from the arrival of the receiver's reply for Decided until W such replies had decided it.
+	DecisionLag time.Duration
 	// Missed names members that may lack a batch. It is a hint for repair.
 	Missed cluster.SlotSet
 	// Abandoned is set if the coordinator gives up a ballot with undecided batches.
@@ -266,6 +270,9 @@ func (m *Commit) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Missed)
 	codec.Optional(c, &m.Abandoned, (*Abandonment).Code)
 	codec.Optional(c, &m.Late, (*LateDecision).Code)
+	if c.HasVersion(5) {
+		codec.Int(c, &m.DecisionLag)
+	}
 }
 
 // Recover asks a member to run a recovery, for a reader that has no write grant.

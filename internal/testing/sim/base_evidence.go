@@ -2,12 +2,63 @@ package sim
 
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/quorum"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // A batch that only Accepts of width 3 have decided is at or below a base version only on positive evidence:
-// W reporters held it when the write began, or one had committed it. This file gives conflicts.go both sides of that rule.
+// W reporters held it when the write began, one had committed it, or one has since received a Commit that dates its decision
+// before then. This file gives conflicts.go both sides of that rule.
+
+type datedCommitKey struct {
+	member  *machine
+	version uint64
+}
+
+// datedCommit has the event counts at which a Commit was sent and has arrived.
+type datedCommit struct{ sentEvent, arrivalEvent int }
+
+func (c *call) recordArrival() {
+	w := &c.witness
+	w.state.arrivalEvent = c.sender.sim.eventCount
+	if w.datedModel == nil {
+		return
+	}
+	key := datedCommitKey{c.target, w.datedVersion}
+	if _, exists := w.datedModel.datedCommits[key]; !exists {
+		w.datedModel.datedCommits[key] = datedCommit{sentEvent: w.sentEvent, arrivalEvent: w.state.arrivalEvent}
+	}
+}
+
+// recordLogStart ignores a log that reaches as far back as its request asked.
+func (c *call) recordLogStart(reply codec.Value) {
+	var log *wire.ReplyLog
+	switch m := reply.(type) {
+	case *wire.PrepareReply:
+		log = &m.Log
+	case *wire.ReadReply:
+		log = m.Log
+	case *wire.AcceptReply:
+		if m.Fallback != nil {
+			log = &m.Fallback.Log
+		}
+	}
+	if m := c.witness.model; m != nil && log != nil && len(log.Entries) > 0 && log.Entries[0].Time > -c.witness.logAge {
+		m.logStartTimes[c.target] = max(m.logStartTimes[c.target], m.sim.clock.GetElapsed()+log.Entries[0].Time)
+	}
+}
+
+// hasDatedReport reports whether member had the date of version in its reply to the attempt's Prepare, and that precedes the write.
+func (a *attempt) hasDatedReport(member *machine, slot cluster.Slot, version uint64) bool {
+	commit, exists := a.model.datedCommits[datedCommitKey{member, version}]
+	batch := a.model.versions[version].batch
+	// The date counts from the member's vote, so its log must reach back to that.
+	hasLoggedVote := batch.Witnesses.Has(slot, member.process.runID) && a.model.logStartTimes[member] <= a.model.sendTimes[batch.Hash]
+	return exists && hasLoggedVote && commit.sentEvent <= a.operation.startedAt && commit.arrivalEvent < a.states[slot].arrivalEvent &&
+		a.states[slot].committed >= version
+}
 
 func (m *allocationModel) recordReport(receiver *process, member *machine, state memberState) {
 	if m.reportedStates == nil {
@@ -57,11 +108,12 @@ func (a *attempt) recordAmbiguity(batch *history.SealedBatch) {
 	}
 	version := o.declaredAtStart
 	for ; version > o.unambiguousAtStart && o.statesAtStart != nil; version-- {
-		holderCount, committedCount := 0, 0
+		holderCount, committedCount, isDated := 0, 0, false
 		for slot := range reporters.All() {
 			member := m.group.machines[m.group.epochs[batch.Ballot.Epoch].Members[slot].Node]
-			// A restart erases the member's log.
-			if state, exists := o.statesAtStart[member]; exists && member.process != nil && member.process.runID == state.runID {
+			state, exists := o.statesAtStart[member]
+			if exists && member.process != nil && member.process.runID == state.runID && m.logStartTimes[member] <= o.startTime {
+				isDated = isDated || (silentCount == 0 && a.hasDatedReport(member, slot, version))
 				holderCount += countTrue(state.held >= version)
 				committedCount += countTrue(state.committed >= version)
 			}
@@ -69,6 +121,11 @@ func (a *attempt) recordAmbiguity(batch *history.SealedBatch) {
 		// Any other batch was decided only as an ancestor, so its holders prove nothing.
 		isTriple := m.versions[version].batch.IsDecidedByWriteQuorum()
 		if (isTriple && holderCount-silentCount >= cluster.WriteQuorum) || committedCount > silentCount {
+			break
+		}
+		// An old disk may be the fourth member that lacked the batch.
+		if isDated && m.group.amnesiacs == 0 {
+			m.sim.mark(markBaseNeedsDate)
 			break
 		}
 	}

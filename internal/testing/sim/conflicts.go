@@ -34,6 +34,8 @@ type attempt struct {
 type memberState struct {
 	held, certified, committed uint64
 	runID                      cluster.RunID
+	// arrivalEvent is the event count at the arrival of the request that the member answered with this state.
+	arrivalEvent int
 }
 
 // witnessedCall is a request whose reply shows to attempts what was not acknowledged when they began.
@@ -45,6 +47,11 @@ type witnessedCall struct {
 	sentAt time.Duration
 	// hasLog means that the reply may have a reply log.
 	hasLog bool
+	logAge time.Duration
+	// datedModel is nil unless the request dates the decision of datedVersion. sentEvent is the event count at its sending.
+	datedModel   *allocationModel
+	datedVersion uint64
+	sentEvent    int
 	// state is the highest that the member had between the request's arrival and its reply.
 	state memberState
 }
@@ -68,10 +75,10 @@ type delayedRequest struct{ delay, endedAt time.Duration }
 // witnessRequest finds the attempts whose base version the reply to request must lower.
 // A node's recoveries have another coordinator than its router, and name no home.
 func (p *process) witnessRequest(request wire.Request) witnessedCall {
-	witness := witnessedCall{sentAt: p.GetElapsed()}
+	witness := witnessedCall{sentAt: p.GetElapsed(), sentEvent: p.sim.eventCount}
 	switch m := request.(type) {
 	case *wire.Prepare:
-		witness.model, witness.ballot = p.sim.getModel(m.Allocation), m.Ballot
+		witness.model, witness.ballot, witness.logAge = p.sim.getModel(m.Allocation), m.Ballot, m.LogAge
 		for _, a := range p.attempts {
 			if m.Home == p.home && a.model == witness.model {
 				witness.attempts = append(witness.attempts, a)
@@ -79,13 +86,20 @@ func (p *process) witnessRequest(request wire.Request) witnessedCall {
 		}
 	case *wire.Accept:
 		if m.Fallback != nil {
-			witness.model = p.sim.getModel(m.Allocation)
+			witness.model, witness.logAge = p.sim.getModel(m.Allocation), m.Fallback.LogAge
+		}
+		if m.DecisionLag != 0 {
+			witness.datedModel, witness.datedVersion = p.sim.getModel(m.Allocation), m.Decided.Version
+		}
+	case *wire.Commit:
+		if m.DecisionLag != 0 {
+			witness.datedModel, witness.datedVersion = p.sim.getModel(m.Allocation), m.Decided.Version
 		}
 	case *wire.WriteRequest:
 		witness.model = p.sim.getModel(m.Allocation)
 	case *wire.Read:
 		if m.WithLog {
-			witness.model = p.sim.getModel(m.Allocation)
+			witness.model, witness.logAge = p.sim.getModel(m.Allocation), m.LogAge
 		}
 	}
 	_, isForwarded := request.(*wire.WriteRequest)

@@ -38,6 +38,7 @@ const (
 	markWithdrawal
 	markConflict
 	markBaseBelowRecovery
+	markBaseNeedsDate
 	markConditionFailed
 	markQuotaExceeded
 	markNoSpace
@@ -168,6 +169,7 @@ var markNames = [markCount]string{
 	markWithdrawal:                "write withdrawn",
 	markConflict:                  "conflict",
 	markBaseBelowRecovery:         "write after a takeover keeps an earlier base version",
+	markBaseNeedsDate:             "only the date of a commit proves a base version",
 	markConditionFailed:           "failed condition",
 	markQuotaExceeded:             "quota exceeded",
 	markNoSpace:                   "write refused for lack of space",

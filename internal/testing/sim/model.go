@@ -46,6 +46,10 @@ type allocationModel struct {
 	lastNonTripleVersion uint64
 	// reportedStates has the highest state of each member in a reply with a log that has reached a process.
 	reportedStates map[*process]map[*machine]memberState
+	// logStartTimes has the latest beginning that each member's reply log has shown. A restart, an admission or a state transfer moves it.
+	logStartTimes map[*machine]time.Duration
+	// datedCommits has the first Commit with a DecisionLag that has reached a member, for each version.
+	datedCommits map[datedCommitKey]datedCommit
 	// decidingBallot is the one under which the latest version was decided.
 	decidingBallot cluster.Ballot
 
@@ -99,6 +103,9 @@ func newAllocationModel(g *placementGroup, id cluster.AllocationID) *allocationM
 		operations:   map[cluster.UniqueID]*operation{},
 		routedWrites: map[string]*routedWrite{},
 		blobs:        map[cluster.UniqueID]*blobModel{},
+
+		logStartTimes: map[*machine]time.Duration{},
+		datedCommits:  map[datedCommitKey]datedCommit{},
 	}
 }
 

@@ -194,6 +194,7 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 			c.vote.joinEpoch = max(membership.JoinEpoch, membership.HandoverEpoch)
 			c.isToStopped = c.group.isStopped(c.target)
 			c.recordMemberState()
+			c.recordArrival()
 			server.node.Handle(c.sender, c.kind, payload, c)
 		})
 	})
@@ -211,6 +212,7 @@ func (c *call) Reply(reply codec.Value) {
 	c.isAnswered = true
 	s.observeReply(c, reply)
 	c.recordMemberState()
+	c.recordLogStart(reply)
 	s.observeStop(c, reply)
 	if c.forwarded == nil {
 		c.recordDelay()

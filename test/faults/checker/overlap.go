@@ -11,20 +11,32 @@ import (
 // commitDelay bounds the time from an acknowledgement until the members have its Commit, unless a fault begins meanwhile.
 const commitDelay = 250 * time.Millisecond
 
-// mayBeAmbiguous reports whether the members that answer later may show neither 7 holders nor a commit of the acknowledged write.
+// mayBeAmbiguous reports whether the members that answer later may show neither 7 holders nor the Commit of the acknowledged write.
 // That is the one false conflict which docs/guarantees.md permits. A write of any size may share the batch of a small save.
 func (c *directoryChecker) mayBeAmbiguous(acknowledged, later *record.Operation) bool {
-	if c.faults == nil {
+	if c.faults == nil || !c.mayLackCommit(acknowledged) {
 		return false
 	}
-	commit := interval{acknowledged.Invoked, acknowledged.Returned + int64(commitDelay)}
-	mayLackCommit := later.Invoked <= commit.end || slices.ContainsFunc(c.faults.Outages, func(outage *record.Outage) bool {
-		return commit.overlaps(interval{outage.Begun, outage.Injected})
-	})
-	nonHolders := c.faults.listImpaired(c.faults.Nodes, getCaller(acknowledged), commit, true)
+	nonHolders := c.faults.listImpaired(c.faults.Nodes, getCaller(acknowledged), getCommitInterval(acknowledged), true)
 	nonReporters := c.faults.listImpaired(c.faults.Nodes, getCaller(later), interval{later.Invoked, later.Returned}, true)
 	impaired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(nonHolders, nonReporters))))
-	return mayLackCommit && len(impaired) > toleratedCount
+	// The Commit of a write in between also covers the acknowledged one.
+	return len(impaired) > toleratedCount && !slices.ContainsFunc(c.operations, func(other *record.Operation) bool {
+		return other.Invoked > acknowledged.Returned && other.Returned < later.Invoked && other.Request.Kind == record.KindPut &&
+			other.Response.Outcome == record.OutcomeOK && !c.mayLackCommit(other)
+	})
+}
+
+func getCommitInterval(write *record.Operation) interval {
+	return interval{write.Invoked, write.Returned + int64(commitDelay)}
+}
+
+// mayLackCommit reports whether a process that may have sent or received the Commit of write has failed at that time.
+func (c *directoryChecker) mayLackCommit(write *record.Operation) bool {
+	return slices.ContainsFunc(c.faults.Outages, func(outage *record.Outage) bool {
+		return !slices.Contains(c.faults.Controllers, outage.Process) &&
+			getCommitInterval(write).overlaps(interval{outage.Begun, outage.Injected})
+	})
 }
 
 // checkLongOverlap forbids an acknowledged write to replace one that began more than streamStartDelay after it (P5).

@@ -76,6 +76,31 @@ func TestOtherWritesWithLongOverlap(t *testing.T) {
 	}
 }
 
+func TestAmbiguityNeedsALostCommit(t *testing.T) {
+	first, second := makePut(5000, 5001, 1), makePut(7000, 7001, 2).withOutcome(conflict)
+	for name, test := range map[string]struct {
+		expected Rule
+		// failedProcess fails right after the first put.
+		failedProcess string
+		calls         []call
+	}{
+		"a gateway may be the coordinator": {"", "gateway-0", []call{first, second}},
+		"a controller sends no commit":     {RuleSpuriousConflict, "controller-0", []call{first, second}},
+		"a delayed commit has a date":      {RuleSpuriousConflict, "controller-0", []call{first, makePut(5002, 7001, 2).withOutcome(conflict)}},
+		"a later put has a commit":         {RuleSpuriousConflict, "gateway-0", []call{first, makePut(6000, 6001, 3), second}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outages := []*record.Outage{makeOutage(record.OutagePause, test.failedProcess, 5002, 5003)}
+			for index := range 3 {
+				outages = append(outages, makeOutage(record.OutagePause, fmt.Sprint("node-", index), 1000, 6500))
+			}
+			outages = append(outages, makeOutage(record.OutagePause, "node-9", 6800, 9000))
+			directory := writeRecordWithTimeline(t, record.Timeline{Outages: outages}, test.calls...)
+			requireViolation(t, directory, Options{SkipFinal: true}, test.expected)
+		})
+	}
+}
+
 func TestConflictWithAnAmbiguousWrite(t *testing.T) {
 	for name, test := range map[string]struct {
 		expected Rule

@@ -19,6 +19,7 @@ type variant struct {
 	keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks bool
 	omitsTripleBatches, ignoresWitnesses, trustsRestartedMembers           bool
 	trustsAmbiguousBatches, ignoresHolders, ignoresCommits                 bool
+	ignoresDates, datesByReply                                             bool
 }
 
 type batch struct {
@@ -42,11 +43,19 @@ func (c chain) countCommon(other chain) (count int) {
 // logEntry has the last version held as accepted, and the last of width 2 and of width 3 as double and triple.
 type logEntry struct{ time, accepted, certified, committed, double, triple int }
 
+// decision is that of version at time, by the Accepts of width 3 of acceptors.
+type decision struct {
+	version, time int
+	acceptors     uint
+}
+
 type member struct {
 	promised, run        int
 	history              chain
 	certified, committed int
 	log                  []logEntry
+	// dates has the decisions that their coordinators have announced to this run.
+	dates []decision
 }
 
 func (c *cluster) extendLog(m *member) {
@@ -88,6 +97,8 @@ type cluster struct {
 	members [memberCount]member
 	terms   []*term
 	decided chain
+	// decisions omits those that needed a certificate or all members.
+	decisions []decision
 	// decidedVersions has the length of decided at each time. The present time is its length.
 	decidedVersions []int
 	// unambiguousVersion is the highest one that was decided without the fast path of width 3.
@@ -161,14 +172,23 @@ func (c *cluster) deliverHistory(t *term, withCertificate bool) {
 	}
 	if version := t.findDecidable(0, writeQuorum); version > len(c.decided) {
 		c.decided = t.history[:version]
+		if t.history[version-1].ballot == t.ballot && version > t.findDecidable(0, memberCount) {
+			c.decisions = append(c.decisions, decision{version: version, time: c.getTime(), acceptors: t.acceptors[version]})
+		}
 	}
 	c.unambiguousVersion = max(c.unambiguousVersion, t.findDecidable(0, memberCount))
 }
 
-func (c *cluster) commitHistory() {
+// commitHistory dates the decisions if the commit is that of their coordinators, and not of a recovery or a catch-up.
+func (c *cluster) commitHistory(isDated bool) {
 	for _, slot := range c.drawSlots(1) {
 		m := &c.members[slot]
 		m.committed = m.history.countCommon(c.decided)
+		for _, announced := range c.decisions {
+			if isDated && announced.acceptors&(1<<slot) != 0 && announced.version <= m.committed {
+				m.dates = append(m.dates, announced)
+			}
+		}
 		c.extendLog(m)
 	}
 }
@@ -177,7 +197,7 @@ func (c *cluster) commitHistory() {
 func (c *cluster) restartMembers() {
 	for _, slot := range c.drawSlots(1) {
 		m := &c.members[slot]
-		if m.log, m.run = nil, m.run+1; slot == 0 {
+		if m.log, m.dates, m.run = nil, nil, m.run+1; slot == 0 {
 			*m = member{promised: m.promised, run: m.run}
 		}
 		c.extendLog(m)
@@ -197,7 +217,7 @@ func (c *cluster) runStep() {
 	case draw < 14:
 		c.deliverHistory(t, draw%2 == 0)
 	case draw < 16:
-		c.commitHistory()
+		c.commitHistory(draw == 14)
 	case draw < 19:
 		c.startTerm()
 	default:

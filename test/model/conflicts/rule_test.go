@@ -32,6 +32,17 @@ func (m *member) findEntry(instant int) (logEntry, bool) {
 	return m.log[0], false
 }
 
+// findDated returns the last version that the member knows to have been decided by instant.
+func (m *member) findDated(instant int, rule variant) (version int) {
+	entry, _ := m.findEntry(instant)
+	for _, announced := range m.dates {
+		if announced.time <= instant || (rule.datesByReply && entry.triple >= announced.version) {
+			version = max(version, announced.version)
+		}
+	}
+	return version
+}
+
 // findBase is the rule. The reporters have committed no more than decidedVersion of known.
 func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedVersion int) (version int, isUncertain bool) {
 	var reports []quorum.BaseReport
@@ -52,6 +63,7 @@ func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedV
 		if isExact || c.trustsShortLogs {
 			provenVersion = max(provenVersion, min(entry.accepted, commonVersion))
 			report.Held, report.Committed = uint64(min(entry.triple, max(commonVersion, decidedVersion))), uint64(entry.committed)
+			report.Dated = uint64(m.findDated(startedAt, c.variant))
 		}
 		reports = append(reports, report)
 	}
@@ -74,27 +86,32 @@ func (c *cluster) findBound(reports []quorum.BaseReport) int {
 		if c.ignoresCommits {
 			reports[index].Committed = 0
 		}
+		if c.ignoresDates {
+			reports[index].Dated = 0
+		}
 	}
 	if c.trustsOldDisks {
 		// One more report without a batch removes the slack for one member.
 		reports = append(reports, quorum.BaseReport{})
 	}
-	supported, possible := quorum.FindBaseBounds(reports)
+	bounds := quorum.FindBaseBounds(reports)
 	if c.trustsAmbiguousBatches {
-		return int(possible)
+		return int(bounds.Possible)
 	}
-	return int(supported)
+	return int(bounds.Supported)
 }
 
 // findRequiredBase returns the lowest base version without a false conflict. It omits a batch that the fast path of width 3
-// has decided only if fewer than writeQuorum reporters held it at startedAt, and none had committed it.
+// has decided only if fewer than writeQuorum reporters held it at startedAt, none had committed it, and none has its date.
+// That date is not required to outweigh the old disk.
 func (c *cluster) findRequiredBase(startedAt int, reporters []int) int {
 	version := c.decidedVersions[startedAt]
 	for ; version > c.unambiguousVersions[startedAt]; version-- {
 		holderCount, isCommitted := 0, false
+		hasOldDisk := c.members[0].run > 0 && slices.Contains(reporters, 0)
 		for _, slot := range reporters {
 			if entry, isExact := c.members[slot].findEntry(startedAt); isExact {
-				isCommitted = isCommitted || entry.committed >= version
+				isCommitted = isCommitted || entry.committed >= version || (!hasOldDisk && c.members[slot].findDated(startedAt, variant{}) >= version)
 				if entry.accepted >= version && c.members[slot].history.countCommon(c.decided) >= version {
 					holderCount++
 				}
@@ -185,6 +202,8 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{trustsRestartedMembers: true}: errFalseConflict,
 		{trustsAmbiguousBatches: true}: errMinorityBatch,
 		{ignoresHolders: true}:         errFalseConflict,
+		{ignoresDates: true}:           errFalseConflict,
+		{datesByReply: true}:           errMinorityBatch,
 		{ignoresCommits: true}:         errFalseConflict,
 	} {
 		_, err := runSchedules(t, rule)
