@@ -59,7 +59,8 @@ func statFile(ctx context.Context, call engine.Call, path string) (FileInfo, err
 }
 
 // Open returns the current version of a file. Later writes do not change what it reads, as long as the
-// allocation retains that version. A small file arrives in the same round trip. ctx governs all reads of the File.
+// allocation retains that version. A file of up to 1.5 MiB usually arrives in the same round trip.
+// ctx governs all reads of the File.
 func (a *Allocation) Open(ctx context.Context, path string) (*File, error) {
 	return a.OpenRange(ctx, path, 0, MaxFileSize)
 }
@@ -75,7 +76,8 @@ func (a *Allocation) openRange(ctx context.Context, call engine.Call, path strin
 	query := history.Query{
 		Kind: history.QueryFile, Path: path, HasRange: offset != 0 || length < MaxFileSize, Offset: offset, Length: length,
 	}
-	result, err := call.WithHandle(a.getHandle()).Read(ctx, AccessRead, coordinator.ReadOptions{Query: query, WithData: true})
+	options := coordinator.ReadOptions{Query: query, WithData: true, WithFrame: !query.HasRange}
+	result, err := call.WithHandle(a.getHandle()).Read(ctx, AccessRead, options)
 	if err == nil {
 		err = engine.ConvertStatus(result.Answer.Status)
 	}

@@ -58,6 +58,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [network-delay](network-delay.md) | A TUN device delays loopback for benchmarks, and tests count rounds in lockstep | Current |
 | [disk-runs](disk-runs.md) | A request for a fragment names the run that its member should read | Current |
 | [fragment-hedges](fragment-hedges.md) | A fragment is late only against the others of its stripe | Current |
+| [frames-in-two-rounds](frames-in-two-rounds.md) | A frame's checks run beside its two rounds, and its lookup brings its fragments | Current |
 | [md5-beside-writes](md5-beside-writes.md) | A mount computes MD5 beside its writes | Current |
 | [pieces](pieces.md) | A member cuts a short range from its verified fragment | Current |
 | [rotation](rotation.md) | A blob's ID rotates its shards over the slots | Current |

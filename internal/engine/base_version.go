@@ -32,7 +32,14 @@ type BaseVersion struct {
 func (b BaseVersion) hasVersion() bool { return b.allocation != cluster.AllocationID{} }
 
 // readBaseVersion returns the base version of a write that began at startedAt. path is empty for a write to several paths.
-func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.Time) (base BaseVersion, err error) {
+func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.Time) (BaseVersion, error) {
+	return c.readObservedBase(ctx, path, startedAt, func(cluster.AllocationID) {})
+}
+
+// readObservedBase is readBaseVersion that calls observeRead before each read, with an ID that the caller may write.
+func (c Call) readObservedBase(
+	ctx context.Context, path string, startedAt time.Time, observeRead func(cluster.AllocationID),
+) (base BaseVersion, err error) {
 	// A read of one path does not wait for the undecided writes to others.
 	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: true, WithLocations: true}
 	if path == "" {
@@ -48,6 +55,7 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 			return err
 		}
 		defer endStep()
+		observeRead(id)
 		defer c.recordRead(id, c.engine.env.Clock.GetElapsed())
 		read, err := wait.ForCallback(ctx, func(done func(*coordinator.ReadResult, error)) {
 			c.engine.router.GetCoordinator(id).ReadWithBase(query, c.engine.convertToElapsed(startedAt), c.getRefusalTime(), done)
@@ -58,6 +66,7 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 		if read.Answer.Deleted {
 			return ErrAllocationNotFound
 		}
+		c.engine.locations.SetLocations(id, read.Answer.Locations)
 		base = BaseVersion{startedAt: startedAt, allocation: id, found: read.Base, locations: read.Answer.Locations}
 		base.hasFile = read.Answer.File != nil
 		base.hasNewerFile = base.hasFile && read.Answer.File.Version > read.Base.Version
@@ -137,6 +146,9 @@ type BaseTracker struct {
 	startedAt time.Time
 	timer     *time.Timer
 
+	// isAdmitted is closed when the first read begins, which is that of firstAllocation.
+	isAdmitted      chan struct{}
+	firstAllocation cluster.AllocationID
 	// isRead is closed when base and err are set.
 	isRead chan struct{}
 	base   BaseVersion
@@ -145,7 +157,7 @@ type BaseTracker struct {
 
 // startBaseTracker begins the read after baseReadDelay.
 func (c Call) startBaseTracker(ctx context.Context, path string) *BaseTracker {
-	t := &BaseTracker{ctx: ctx, call: c, path: path, startedAt: c.getStartTime(), isRead: make(chan struct{})}
+	t := &BaseTracker{ctx: ctx, call: c, path: path, startedAt: c.getStartTime(), isAdmitted: make(chan struct{}), isRead: make(chan struct{})}
 	t.timer = time.AfterFunc(baseReadDelay, t.readBase)
 	return t
 }
@@ -162,16 +174,35 @@ func (t *BaseTracker) readBase() {
 		// Commit prefers the handle's version, so the read only confirms the allocation's ID.
 		startedAt = time.Now()
 	}
-	t.base, t.err = t.call.readBaseVersion(t.ctx, t.path, startedAt)
+	t.base, t.err = t.call.readObservedBase(t.ctx, t.path, startedAt, func(id cluster.AllocationID) {
+		if t.firstAllocation == (cluster.AllocationID{}) {
+			t.firstAllocation = id
+			close(t.isAdmitted)
+		}
+	})
+}
+
+// startRead begins the read at once if it has not begun.
+func (t *BaseTracker) startRead() {
+	if t.timer.Stop() {
+		go t.readBase()
+	}
+}
+
+func (t *BaseTracker) hasEnded() bool {
+	select {
+	case <-t.isRead:
+		return true
+	default:
+		return false
+	}
 }
 
 // requireBase begins the read at once if it has not begun, and waits for it. Calls may be concurrent.
 func (c Call) requireBase(ctx context.Context, t *BaseTracker) (BaseVersion, error) {
 	// The read of a batch belongs to another call.
 	defer c.recordWait(c.engine.env.Clock.GetElapsed())
-	if t.timer.Stop() {
-		go t.readBase()
-	}
+	t.startRead()
 	select {
 	case <-t.isRead:
 		return t.base, t.err
@@ -187,12 +218,8 @@ func (t *BaseTracker) FinishBase() BaseVersion {
 }
 
 func (t *BaseTracker) peekBase() BaseVersion {
-	select {
-	case <-t.isRead:
-		if t.err == nil {
-			return t.base
-		}
-	default:
+	if t.hasEnded() && t.err == nil {
+		return t.base
 	}
 	return BaseVersion{startedAt: t.startedAt}
 }

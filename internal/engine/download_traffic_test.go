@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 	"github.com/picoleta/ostraka/internal/testing/traffic"
@@ -43,9 +45,53 @@ func TestRoundsAndBytesOfFramesAndRanges(t *testing.T) {
 	require.Equal(t, rangeCount, ranges.RoundCount, ranges)
 	require.InEpsilon(t, rangeCount*rangeSize, ranges.ReceivedBytes, 0.01, ranges)
 
+	requireRoundsOfOneStripe(t, f)
+
 	// At most 4 of the 6 data shards are lost, and a piece of a lost one takes 6 others.
 	f.Cluster.Kill("node-0", "node-2", "node-4", "node-6")
 	f.RequireFile("frame", content)
 	ranges = readRanges()
 	require.Less(t, ranges.ReceivedBytes, 6*rangeCount*rangeSize, ranges)
+}
+
+// measureFewestRounds repeats measure until it has expectedCount rounds. A stall of the machine lets receipts and buffered frames
+// expire, which only adds rounds. The packages staging and transfer have the same counts in virtual time.
+func measureFewestRounds(t *testing.T, expectedCount int, measure func() traffic.Counts) traffic.Counts {
+	const maxSampleCount = 30
+	counts := measure()
+	for sampleCount := 1; counts.RoundCount > expectedCount && sampleCount < maxSampleCount; sampleCount++ {
+		counts = measure()
+	}
+	require.LessOrEqual(t, counts.RoundCount, expectedCount, counts)
+	return counts
+}
+
+func requireRoundsOfOneStripe(t *testing.T, f *clienttest.Fixture) {
+	const size = 1 << 20
+	content := clienttest.MakeContent("stripe", size)
+	connect := func() (*client.Allocation, *traffic.Meter) {
+		connection := f.Cluster.NewClient()
+		meter, allocation := traffic.NewMeter(connection), connection.Allocation("film")
+		_, err := allocation.Stat(t.Context(), "frame")
+		require.NoError(t, err)
+		return allocation, meter
+	}
+	writer, writerMeter := connect()
+	save := measureFewestRounds(t, 2, func() traffic.Counts {
+		return writerMeter.Measure(func() {
+			_, err := writer.PutBytes(t.Context(), "stripe", content, client.PutOptions{})
+			require.NoError(t, err)
+		})
+	})
+	require.InEpsilon(t, size*cluster.MemberCount/cluster.DataCount, save.SentBytes, 0.02, save)
+	f.Cluster.WaitHealthy()
+	open := measureFewestRounds(t, 1, func() traffic.Counts {
+		reader, meter := connect()
+		return meter.Measure(func() {
+			actual, _, err := reader.Get(t.Context(), "stripe")
+			require.NoError(t, err)
+			clienttest.RequireBytes(t, content, actual)
+		})
+	})
+	require.InEpsilon(t, size, open.ReceivedBytes, 0.02, open)
 }

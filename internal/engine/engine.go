@@ -70,6 +70,7 @@ type Engine struct {
 	locations spreading.LocationCache
 	pacers    sync.Map // cluster.GroupID to *overload.Pacer
 	latencies coordinator.MemberLatencies
+	frames    coordinator.FrameBuffer
 
 	// lifetime ends at Close, and bounds background work.
 	lifetime context.Context
@@ -94,6 +95,7 @@ func New(config Config) *Engine {
 		}),
 		cache: blobcache.New(config.CacheBytes),
 	}
+	e.frames.Latencies = &e.latencies
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	groups := &directory{source: control, refreshRequests: make(chan struct{}, 1)}
 	e.env = clock.NewEnvironment(e.nodes, groups)

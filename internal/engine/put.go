@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/sha256"
+	"errors"
 	"io"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -27,7 +28,7 @@ type Stream struct {
 	ComputeMD5 bool
 	// omitsDigest is transfer.UploadRequest.OmitDigest.
 	omitsDigest bool
-	// BeforeStaging, unless nil, runs once the write has its base version, and can refuse the upload.
+	// BeforeStaging, unless nil, can refuse an upload above maxReplayBytes. It runs once the write has its base version.
 	BeforeStaging func() error
 }
 
@@ -92,6 +93,12 @@ func (c Call) PrepareBody(
 		body.ownsPayload = true
 		return body, err
 	}
+	stream.Reader, stream.ComputeMD5 = io.MultiReader(bytes.NewReader(head), reader), stream.ComputeMD5 || isComplete
+	if id, isGuessed := c.guessTarget(ctx, tracker, stream.Size); isGuessed {
+		if body, err := c.stageBesideRead(ctx, tracker, id, &stream, getAttributes); !errors.Is(err, errTargetChanged) {
+			return body, err
+		}
+	}
 	// The read also confirms that the name's ID is not deleted, which could not be repaired once stream is consumed.
 	base, err := c.requireBase(ctx, tracker)
 	if err == nil && stream.BeforeStaging != nil {
@@ -104,7 +111,6 @@ func (c Call) PrepareBody(
 		// A small file stays in its allocation's own group, also if it is staged.
 		base.locations = nil
 	}
-	stream.Reader, stream.ComputeMD5 = io.MultiReader(bytes.NewReader(head), reader), stream.ComputeMD5 || isComplete
 	return c.stageStream(ctx, base, stream, getAttributes)
 }
 

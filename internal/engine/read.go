@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -19,6 +20,8 @@ type ReadResult struct {
 	Data []byte
 	// IsDataShared means that Data is in the cache, and must not be modified.
 	IsDataShared bool
+	// HasFrame means that the file's content is arriving, for a download of all of it that begins soon.
+	HasFrame bool
 }
 
 // GetAllocation returns the ID that was read.
@@ -53,7 +56,10 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	var cached blobcache.Blob
 	if options.WithData {
 		cached = c.engine.cache.Get(key)
-		options.CachedBlob = cached.ID
+		options.CachedBlob = cmp.Or(options.CachedBlob, cached.ID)
+	}
+	if options.WithFrame && !transfer.IsDownloadingInBulk() {
+		options.Frames = &c.engine.frames
 	}
 	_, areLocationsRecent := c.engine.locations.GetLocations(id)
 	options.Query.WithLocations = !areLocationsRecent
@@ -77,7 +83,7 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	if read.Answer.Deleted {
 		return ReadResult{}, ErrAllocationNotFound
 	}
-	result := ReadResult{Answer: &read.Answer, allocation: id, Data: read.Data}
+	result := ReadResult{Answer: &read.Answer, allocation: id, Data: read.Data, HasFrame: read.HasFrame}
 	switch blob, isInline := read.Answer.GetInlineBlob(); {
 	case !isInline || !options.WithData:
 	case blob.ID == cached.ID:
@@ -106,14 +112,14 @@ func (c Call) RunRead(ctx context.Context, options coordinator.ReadOptions) (*hi
 // StartDownload fetches length bytes of the file in result. offset counts from the first of its extents.
 func (h *Handle) StartDownload(ctx context.Context, result *ReadResult, offset, length int64, mayStopEarly bool) *transfer.Download {
 	extents := history.SliceExtents(result.Answer.File.Extents, offset, length)
-	options := transfer.DownloadOptions{MayStopEarly: mayStopEarly, Latencies: &h.engine.latencies}
+	options := transfer.DownloadOptions{MayStopEarly: mayStopEarly, Latencies: &h.engine.latencies, Frames: &h.engine.frames}
 	return transfer.NewDownload(ctx, h.engine.env, result.allocation, extents, options)
 }
 
 // DownloadExtent returns the bytes of one extent of the allocation id, in a new buffer. sequence is that of transfer.DownloadOptions.
 func (h *Handle) DownloadExtent(ctx context.Context, id cluster.AllocationID, extent, sequence history.Extent) ([]byte, error) {
 	defer h.BeginCall().recordRead(id, h.engine.env.Clock.GetElapsed())
-	options := transfer.DownloadOptions{Latencies: &h.engine.latencies, Sequence: sequence}
+	options := transfer.DownloadOptions{Latencies: &h.engine.latencies, Frames: &h.engine.frames, Sequence: sequence}
 	download := transfer.NewDownload(ctx, h.engine.env, id, []history.Extent{extent}, options)
 	defer download.Close()
 	data := make([]byte, 0, extent.Length)

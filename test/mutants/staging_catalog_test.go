@@ -4,20 +4,16 @@ package mutants
 
 const (
 	stagedCommitFile   = "engine/staging/commit.go"
+	receiptsFile       = "engine/staging/receipts.go"
 	sharedContentFile  = "engine/staging/shared_content.go"
 	writeConfirmerFile = "engine/staging/confirmation.go"
 )
 
 // The rules of journal/staging.md. The simulator's check of each acknowledgement finds all but the last two in its first schedules.
 var _ = registerMutants([]mutant{
-	{"stage-receipts-confirm", simulatorTest, []edit{
-		{writeConfirmerFile, "c.events.Run(c.checkContent)", `if w.decided == nil {
-			c.cancelCheck = func() {}
-			c.endConfirmation(w.env.Directory.GetGroup(w.Allocation.Group).Epoch, nil)
-		} else {
-			c.events.Run(c.checkContent)
-		}`},
-	}},
+	{"stage-receipts-confirm", simulatorTest, []edit{{stagedCommitFile, "isApplied && w.overlapped != nil", "false"}}},
+	{"seven-receipts-begin-the-attempt", simulatorTest, []edit{{receiptsFile, "cluster.MemberCount - 1", "cluster.WriteQuorum"}}},
+	{"old-receipts-begin-the-attempt", simulatorTest, []edit{{receiptsFile, "= time.Second", "= time.Hour"}}},
 	{"earlier-attempt-confirms", simulatorTest, []edit{
 		{writeConfirmerFile, "c.events.Run(c.checkContent)", `
 		if submission.ConfirmedEpoch == w.env.Directory.GetGroup(w.Allocation.Group).Epoch {

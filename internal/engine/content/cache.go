@@ -53,6 +53,7 @@ type Cache struct {
 	capacity  int64
 	disk      *diskcache.Cache
 	createdAt time.Time
+	frames    knownFrames
 
 	mutex  sync.Mutex
 	blocks map[blockKey]*run

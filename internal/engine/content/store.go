@@ -31,6 +31,9 @@ type Store struct {
 
 // ReadQuorum is one read that waits for a quorum.
 func (s *Store) ReadQuorum(ctx context.Context, options coordinator.ReadOptions) (engine.ReadResult, error) {
+	if options.WithFrame {
+		options.CachedBlob = s.Cache.frames.getBlob(s.Allocation, options.Query.Path)
+	}
 	result, err := s.Handle.ReadWithRetries(ctx, s.Allocation, options, s.Timeout)
 	if err == nil && result.Answer.Status != history.StatusNotFound {
 		// A version that cannot be read must not look empty.
@@ -73,6 +76,7 @@ func (s *Store) AbortContent(body *engine.PreparedBody) { s.Handle.AbortBody(bod
 // MakeSource returns the source of a file's content.
 func (s *Store) MakeSource(file engine.ReadFile) Source {
 	download := func(extent, sequence history.Extent) (data []byte, err error) {
+		s.Cache.frames.addBlob(s.Allocation, file.Path, extent.Blob)
 		mayBePruned := false
 		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
 			data, err = s.DownloadLimit.runDownload(s.Lifetime, extent.Length, func() ([]byte, error) {

@@ -60,7 +60,10 @@ type confirmedWrite struct {
 	// hasUnguardedAttempt means that a confirmation needed no lookup, so its attempt has no condition on its sources.
 	hasUnguardedAttempt bool
 	// hasListedPrefix means that the restore of a prefix may have restored a file which was superseded after its confirmation.
-	hasListedPrefix bool
+	hasListedPrefix      bool
+	hasBegunConfirmation bool
+	// overlapped is nil unless it belongs to the latest attempt.
+	overlapped *overlappedCheck
 }
 
 // Commit is router.Router.Commit for any write, whose Confirm it sets. The uploads of its staged blobs must have finished.
@@ -132,6 +135,11 @@ func (w *confirmedWrite) commitOperation() {
 func (w *confirmedWrite) handleResult(result history.Result, err error) {
 	isApplied := err == nil && result.Status == history.StatusOK
 	isSourceChanged := result.Status == history.StatusConditionFailed && int(result.Index) >= len(w.Submission.Operation.Conditions)
+	if isApplied && w.overlapped != nil {
+		w.awaitOverlappedCheck(result)
+		return
+	}
+	w.dropOverlappedCheck()
 	switch {
 	case isApplied && w.hasListedPrefix, isApplied && result.Duplicate && w.hasNewSource:
 		w.confirmAppliedCopy(result)

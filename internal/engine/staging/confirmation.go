@@ -75,6 +75,12 @@ func hasCheapLookups(changes []history.Change) bool {
 
 // startConfirmation is a router.Confirmer.
 func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
+	mayOverlap := w.mayOverlapCheck()
+	w.hasBegunConfirmation = true
+	if mayOverlap {
+		return w.startOverlappedCheck(submission, timeout, done)
+	}
+	w.dropOverlappedCheck()
 	c := w.newConfirmation(submission, timeout, done)
 	if w.decided != nil {
 		// A member takes a committed fragment only once it has the history that names it.

@@ -2,7 +2,7 @@
 //
 // An Upload sends the stripes of a blob to the members, and the Stager keeps them there until the commit. Their
 // acknowledgements are only flow control, because a member may lose its disk afterwards. Commit therefore confirms,
-// before each attempt, that a write quorum holds all content that the write makes current, staged or shared.
+// for each attempt, that a write quorum holds all content that the write makes current, staged or shared.
 //
 // The package performs no I/O, starts no goroutine and reads no clock. Package transfer connects it to a stream.
 package staging
@@ -35,6 +35,7 @@ type Stager struct {
 	// uploadCount is the number of unfinished uploads, and stripeCount that of the stripes which wait for their quorum.
 	uploadCount, stripeCount atomic.Int64
 	nodes                    sync.Map // cluster.NodeID to *nodeLoad
+	receipts                 sync.Map // cluster.UniqueID to *blobReceipts
 }
 
 // nodeLoad describes the Stage calls to one node.

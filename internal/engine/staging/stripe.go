@@ -33,6 +33,7 @@ type Stripe struct {
 	endOffset  int64
 	stager     *Stager
 	upload     *Upload
+	receipts   *blobReceipts
 	// hasEnded belongs to the events of upload, and the fields below it to those of the stripe.
 	hasEnded bool
 
@@ -158,6 +159,7 @@ func (s *Stripe) recordReply(r *stripeRound, slot cluster.Slot, err error) {
 	r.failures[slot] = err
 	if err == nil {
 		r.acknowledged.Add(slot)
+		s.receipts.addReceipt(r.group.Epoch, slot)
 	}
 	missed := cluster.AllSlots &^ (r.acknowledged | r.pending)
 	if missed != 0 && r.acknowledged.Count() >= cluster.WriteQuorum {

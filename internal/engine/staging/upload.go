@@ -32,6 +32,8 @@ type Upload struct {
 	// blobs has the admitted stripes. Each blob but the last has stripesPerBlob.
 	blobs          []history.Blob
 	stripesPerBlob uint32
+	// receipts are those of the last blob.
+	receipts *blobReceipts
 	// window has the admitted stripes from the oldest that has not ended.
 	window []*Stripe
 	// resume, unless nil, continues the caller once window has at most resumeLength stripes.
@@ -62,7 +64,7 @@ func (u *Upload) AddStripe(size int, admit func(*Stripe, error)) {
 			u.beginBlob()
 		}
 		blob := &u.blobs[len(u.blobs)-1]
-		stripe := &Stripe{Blob: blob.ID, Index: erasure.CountStripes(blob.Size), upload: u, stager: u.stager}
+		stripe := &Stripe{Blob: blob.ID, Index: erasure.CountStripes(blob.Size), upload: u, stager: u.stager, receipts: u.receipts}
 		blob.Size += int64(size)
 		stripe.allocation, stripe.endOffset = blob.GetAllocation(u.allocation), blob.Size
 		u.window = append(u.window, stripe)
@@ -82,7 +84,7 @@ func (u *Upload) beginBlob() {
 		// The secret is random, and so serves as a hash.
 		blob.ID = blob.ID.WithRotation(int(blob.ID.Sequence % cluster.MemberCount))
 	}
-	u.blobs = append(u.blobs, blob)
+	u.blobs, u.receipts = append(u.blobs, blob), u.stager.startReceipts(blob.GetAllocation(u.allocation).Group, blob.ID)
 	u.stager.TrackBlob(blob.GetAllocation(u.allocation), blob.OmitLocation())
 }
 

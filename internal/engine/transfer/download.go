@@ -36,6 +36,9 @@ var fetchCount, readAheadCount atomic.Int64
 // further ones are small, because each of a burst of receivers that stall would otherwise hold a stripe.
 var largeSegmentCount atomic.Int64
 
+// IsDownloadingInBulk reports whether the process is bound by bytes, which the bulk connections move more cheaply than a lookup does.
+func IsDownloadingInBulk() bool { return largeSegmentCount.Load() >= staging.MaxWindow }
+
 // zeros is the content of holes.
 var zeros [erasure.StripeSize]byte
 
@@ -45,6 +48,7 @@ type Download struct {
 	env        *wire.Environment
 	allocation cluster.AllocationID
 	latencies  *coordinator.MemberLatencies
+	frames     *coordinator.FrameBuffer
 	link       *Window
 
 	// mutex excludes stallTimer from the fields below. ReadSegment releases it while it waits.
@@ -86,8 +90,9 @@ type segment struct {
 type DownloadOptions struct {
 	// MayStopEarly makes the read-ahead start with 1 stripe, and grow with the progress.
 	MayStopEarly bool
-	// Latencies is shared by the downloads of a process.
+	// Latencies and Frames are shared by the downloads of a process.
 	Latencies *coordinator.MemberLatencies
+	Frames    *coordinator.FrameBuffer
 	// Sequence, unless empty, contains the only extent. Later downloads are expected to fetch its remainder.
 	Sequence history.Extent
 }
@@ -96,7 +101,7 @@ type DownloadOptions struct {
 func NewDownload(
 	ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, options DownloadOptions,
 ) *Download {
-	d := &Download{ctx: ctx, env: env, allocation: allocation, latencies: options.Latencies, window: staging.MaxWindow}
+	d := &Download{ctx: ctx, env: env, allocation: allocation, latencies: options.Latencies, frames: options.Frames, window: staging.MaxWindow}
 	if options.MayStopEarly {
 		d.window = 1
 	}
@@ -311,7 +316,7 @@ func (s *segment) extractData(fragments *erasure.Fragments, piece erasure.PieceA
 func (d *Download) makeRequest(s *segment) coordinator.StripeRequest {
 	request := coordinator.StripeRequest{
 		Allocation: s.blob.GetAllocation(d.allocation), Blob: s.blob.ID, Stripe: s.stripe, Class: wire.ClassBulk, Payloads: &s.payloads,
-		DiskRun: s.sequence.getDiskRun(s.stripe), Latencies: d.latencies,
+		DiskRun: s.sequence.getDiskRun(s.stripe), Latencies: d.latencies, Frames: d.frames,
 	}
 	shardSize := erasure.GetShardSize(erasure.GetStripeSize(s.blob.Size, s.stripe))
 	for index := s.start / shardSize; index*shardSize < s.end; index++ {

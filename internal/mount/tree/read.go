@@ -87,7 +87,7 @@ func (v *Volume) readPath(ctx context.Context, path string, withData bool) (foun
 	singleAttempt := v.Store
 	singleAttempt.Timeout = 0
 	err = engine.RepeatWhileUnavailable(ctx, v.Timeout, func() (err error) {
-		result, err = singleAttempt.ReadQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: withData})
+		result, err = singleAttempt.ReadQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: withData, WithFrame: withData})
 		withData = false // Only a read of the content must wait for missing fragments.
 		return err
 	})
@@ -107,6 +107,9 @@ func (v *Volume) readPath(ctx context.Context, path string, withData bool) (foun
 			found = candidate
 			found.Version = answer.Version
 			found.Content = content.NewFileVersion(v.MakeEntrySource(candidates[i].Path, &found), &candidates[i].File)
+			if result.HasFrame {
+				found.Content.Prefetch(0, found.Content.GetSize())
+			}
 		}
 	}
 	found.Version, found.ReadAt = answer.Version, startedAt

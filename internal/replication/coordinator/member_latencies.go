@@ -52,14 +52,29 @@ func (l *MemberLatencies) getLag(node cluster.NodeID, now time.Duration) float64
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch member := l.members[node]; {
-	case member.overdueCount > 0:
+	return l.members[node].getLag(now)
+}
+
+func (m memberLatency) getLag(now time.Duration) float64 {
+	switch {
+	case m.overdueCount > 0:
 		return maxLag
-	case member.lag < slowLag || now-member.sampledAt > lagLifetime:
+	case m.lag < slowLag || now-m.sampledAt > lagLifetime:
 		return 0
 	default:
-		return member.lag
+		return m.lag
 	}
+}
+
+func (l *MemberLatencies) findSlowSlots(group *cluster.Group, now time.Duration) (slow cluster.SlotSet) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for slot := range cluster.AllSlots.All() {
+		if l.members[group.Members[slot].Node].getLag(now) > 0 {
+			slow.Add(slot)
+		}
+	}
+	return slow
 }
 
 func (l *MemberLatencies) updateMember(node cluster.NodeID, update func(*memberLatency)) {

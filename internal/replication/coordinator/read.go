@@ -33,6 +33,10 @@ type ReadOptions struct {
 	// WithData also returns the content of a file that is one inline blob, unless that blob is CachedBlob.
 	WithData   bool
 	CachedBlob cluster.UniqueID
+	// WithFrame makes the members add the fragments of a frame other than CachedBlob, if Frames is set and has space. It needs WithData.
+	WithFrame bool
+	Frames    *FrameBuffer
+	frame     *frameReplies
 	// WithCurrentVersion makes Answer.Version include every acknowledged write. Otherwise it includes only those that change the
 	// answer. The read then waits for the undecided writes to other paths too, but not for those that follow its first replies.
 	WithCurrentVersion bool
@@ -50,6 +54,8 @@ type ReadResult struct {
 	Answer history.Answer
 	// Data is nil unless ReadOptions.WithData applied.
 	Data []byte
+	// HasFrame means that ReadOptions.Frames has the file's fragments for a fetch that begins soon.
+	HasFrame bool
 	// Base is set by ReadWithBase. It is decided, and holds for the paths whose current state the query reads.
 	Base Base
 }
@@ -60,6 +66,13 @@ func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
 	if c.hasDeadlinePassed(&options, now) {
 		done(nil, errNoContact)
 		return
+	}
+	if options.frame = options.Frames.beginRead(now); options.frame != nil {
+		frames, frame, cachedBlob, report := options.Frames, options.frame, options.CachedBlob, done
+		done = func(result *ReadResult, err error) {
+			frames.endRead(frame, result, cachedBlob, c.env.Clock.GetElapsed())
+			report(result, err)
+		}
 	}
 	c.startRead(options, now, now, 0, done)
 }
@@ -230,6 +243,9 @@ func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
 		firstSlot = cluster.Slot(r.coordinator.id % cluster.MemberCount)
 	}
 	health := getGroupHealth(r.coordinator.env.Transport, r.group)
+	if r.options.frame != nil {
+		health.slow |= r.options.Frames.Latencies.findSlowSlots(r.group, r.timerSetAt) &^ health.down
+	}
 	for _, preferred := range [...]cluster.SlotSet{cluster.AllSlots &^ (health.slow | health.down), health.slow, health.down} {
 		for offset := range cluster.Slot(cluster.MemberCount) {
 			slot := (firstSlot + offset) % cluster.MemberCount
@@ -274,8 +290,12 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 	}
 	r.asked.Add(slot)
 	r.pending.Add(slot)
-	phase, reply := r.phase, new(wire.ReadReply)
+	request.WithFrame = r.phase == phaseQuorum && r.options.frame.addRequest(slot, r.group.Members[slot].Node, sentAt)
+	phase, reply, withFrame := r.phase, new(wire.ReadReply), request.WithFrame
 	r.coordinator.env.Transport.Call(r.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
+		if withFrame {
+			r.options.frame.addReply(slot, reply, err, r.coordinator.env.Clock.GetElapsed())
+		}
 		r.mutex.Lock()
 		defer r.endEvent()
 		if phase == r.phase || r.phase == phaseFragments {

@@ -39,6 +39,8 @@ type StripeRequest struct {
 	DiskRun wire.DiskRun
 	// Latencies, if set, guides the choice of members, and learns from this stripe.
 	Latencies *MemberLatencies
+	// Frames, if set, may have requested the stripe already. It applies only without Needed and Piece.
+	Frames *FrameBuffer
 }
 
 // FetchStripe calls done once, with all Needed fragments or any K, verified, or with an error.
@@ -60,7 +62,13 @@ func FetchStripe(env *wire.Environment, request StripeRequest, done func(*erasur
 	f.mutex.Lock()
 	f.addSources()
 	f.timer = env.Clock.AfterFunc(f.interval, f.handleTimer)
-	if !f.isComplete() {
+	isDue := !f.isComplete()
+	if request.Needed == 0 && request.Piece.Length == 0 {
+		if frame := request.Frames.takeFrame(request.Blob); frame != nil {
+			f.adoptFrame(frame)
+		}
+	}
+	if isDue {
 		f.askSources(f.startedAt)
 		f.probeSlowSources(f.startedAt)
 	}
@@ -249,17 +257,24 @@ func (f *stripeFetch) askSource(source *fragmentSource, run wire.DiskRun) {
 		source.hasFailed = err != nil && !errors.Is(err, wire.ErrConnectionReplaced)
 		now := f.env.Clock.GetElapsed()
 		f.recordReply(source, err == nil, now)
-		if err == nil && !f.isFinished {
-			f.request.Present[source.Slot] = reply.Fragments[0]
-			f.present.Add(source.Slot)
-			f.arrivedAt = now
-			if f.request.Payloads != nil {
-				f.request.Payloads[source.Slot] = reply.Payload
-			}
+		if err == nil {
+			f.addFragment(source.Slot, reply.Fragments[0], reply.Payload, now)
 		}
 	})
 	if !source.wasSent {
 		source.sentAt, source.wasSent = f.env.Clock.GetElapsed(), true
+	}
+}
+
+// addFragment takes a verified fragment, which aliases payload unless that is nil.
+func (f *stripeFetch) addFragment(slot cluster.Slot, fragment, payload []byte, now time.Duration) {
+	if f.isFinished {
+		return
+	}
+	f.request.Present[slot], f.arrivedAt = fragment, max(f.arrivedAt, now)
+	f.present.Add(slot)
+	if f.request.Payloads != nil {
+		f.request.Payloads[slot] = payload
 	}
 }
 

@@ -78,6 +78,11 @@ func (e *Extent) isInlineBlob() bool {
 	return *e == makeWholeExtent(e.Blob) && erasure.IsInlineSize(e.Length) && !e.Blob.IsRemote()
 }
 
+// IsFrame reports whether the blob is one stripe in its allocation's own group, and too large to be inline.
+func (b Blob) IsFrame() bool {
+	return !erasure.IsInlineSize(b.Size) && erasure.CountStripes(b.Size) == 1 && !b.IsRemote()
+}
+
 // ETag identifies a file's content as S3 does.
 type ETag struct {
 	// MD5 is the digest of the content if PartCount is 0, else that of the parts' concatenated digests.

@@ -250,8 +250,16 @@ func (a *Answer) Code(c *codec.Codec) {
 	}
 }
 
+// GetFrameBlob returns the blob of a file that is exactly one Blob.IsFrame.
+func (a *Answer) GetFrameBlob() (Blob, bool) {
+	if a.File == nil || len(a.File.Extents) != 1 {
+		return Blob{}, false
+	}
+	extent := a.File.Extents[0]
+	return extent.Blob, extent == makeWholeExtent(extent.Blob) && extent.Length == a.File.Size && extent.Blob.IsFrame()
+}
+
 // GetInlineBlob returns the blob of a file that is exactly one blob of up to erasure.InlineLimit bytes.
-// The fragments of a larger one would delay other replies on the foreground connection.
 func (a *Answer) GetInlineBlob() (Blob, bool) {
 	if a.File == nil || len(a.File.Extents) != 1 {
 		return Blob{}, false

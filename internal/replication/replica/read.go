@@ -45,8 +45,11 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 		return nil
 	}
 	reply.Answer = request.EncodeAnswer(answer)
-	blob, inline := answer.GetInlineBlob()
-	if !inline || !request.WithFragment {
+	blob, hasBlob := answer.GetInlineBlob()
+	if !hasBlob && request.WithFrame {
+		blob, hasBlob = answer.GetFrameBlob()
+	}
+	if !hasBlob || !request.WithFragment {
 		return nil
 	}
 	var err error

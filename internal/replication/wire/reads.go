@@ -23,6 +23,8 @@ type Read struct {
 	// WithFragment asks for the fragment of a file that is one inline blob, unless that blob is CachedBlob.
 	WithFragment bool
 	CachedBlob   cluster.UniqueID
+	// WithFrame extends WithFragment to history.Answer.GetFrameBlob. It needs version 5.
+	WithFrame bool
 	// WithLog asks for ReadReply.Log, back to LogAge.
 	WithLog bool
 	LogAge  time.Duration
@@ -56,6 +58,9 @@ func (m *Read) Code(c *codec.Codec) {
 	c.Bool(&m.WithLog)
 	codec.Int(c, &m.LogAge)
 	codec.Int(c, &m.Timeout)
+	if c.HasVersion(5) {
+		c.Bool(&m.WithFrame)
+	}
 }
 
 // GetAwaitedVersion returns the version that a member should commit before it finishes reply.

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
@@ -30,6 +31,9 @@ type contentEvidence struct {
 	// checks were sent and answered between the start of the last attempt and the first message with its operation.
 	checks       []stripeCheck
 	attemptCount int
+	// firstCheck is nextCheck before the last attempt, and confirmedAt the origin's elapsed time at which that attempt was permitted.
+	firstCheck  int
+	confirmedAt time.Duration
 	// extents are those that the write has made current, and epochs those of the batches with its decided copies.
 	extents []history.Extent
 	epochs  []cluster.Epoch
@@ -55,7 +59,7 @@ func (m *allocationModel) observeCopy(p *process, copied *history.Operation) {
 		return
 	}
 	e := o.evidence
-	e.checks = m.listAnsweredChecks(e)
+	e.checks, e.firstCheck = e.listAnsweredChecks(e.nextCheck), e.nextCheck
 	e.discardChecks()
 	e.attemptCount++
 }
@@ -126,6 +130,10 @@ func (m *allocationModel) checkConfirmation(o *operation) {
 		holderCount = m.countHoldersAfterLastAttempt(e, extents)
 	}
 	if holderCount < cluster.WriteQuorum {
+		holderCount = max(holderCount, m.countHoldersBesideLastAttempt(e, extents))
+		s.markIf(holderCount >= cluster.WriteQuorum, markConfirmedBesideAttempt)
+	}
+	if holderCount < cluster.WriteQuorum {
 		s.failf("durability: %v of operation %v is acknowledged, but only %d members of epochs %v confirmed a stripe of %+v in attempt %d",
 			kind, o.submission.Operation.ID, holderCount, e.epochs, extents, e.attemptCount)
 	}
@@ -156,16 +164,19 @@ func (m *allocationModel) isListingConfirmed(o *operation, extents []history.Ext
 
 // countHoldersAfterLastAttempt counts answers that are newer than those of any attempt, within one epoch.
 func (m *allocationModel) countHoldersAfterLastAttempt(e *contentEvidence, extents []history.Extent) (holderCount int) {
-	checks := m.listAnsweredChecks(e)
+	checks := e.listAnsweredChecks(e.nextCheck)
 	for _, check := range checks {
-		holderCount = max(holderCount, m.countFewestHolders(checks, check.request.Epoch, extents))
+		// The origin may also have checked the allocations of another group, which has other epochs.
+		if int(check.request.Epoch) < len(m.group.epochs) {
+			holderCount = max(holderCount, m.countFewestHolders(checks, check.request.Epoch, extents))
+		}
 	}
 	return holderCount
 }
 
-// listAnsweredChecks returns those that the origin has sent since the last attempt.
-func (m *allocationModel) listAnsweredChecks(e *contentEvidence) (checks []stripeCheck) {
-	for _, check := range e.origin.stripeChecks[e.nextCheck:] {
+// listAnsweredChecks returns those that the origin has sent from firstIndex on.
+func (e *contentEvidence) listAnsweredChecks(firstIndex int) (checks []stripeCheck) {
+	for _, check := range e.origin.stripeChecks[firstIndex:] {
 		if check.reply != nil {
 			checks = append(checks, *check)
 		}

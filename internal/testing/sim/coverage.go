@@ -61,6 +61,7 @@ const (
 	markPrefixRestoreLookedUp
 	markSharedStripeRebuilt
 	markConfirmedAgain
+	markConfirmedBesideAttempt
 	markCopyRepeated
 	markContentOfOverlappingWrite
 	markBlobAborted
@@ -191,6 +192,7 @@ var markNames = [markCount]string{
 	markRestoreLookedUp:           "restore confirmed by its extents",
 	markPrefixRestoreLookedUp:     "restore of a prefix confirmed by its extents",
 	markSharedStripeRebuilt:       "confirmation rebuilds a shared stripe",
+	markConfirmedBesideAttempt:    "write acknowledged by a check beside its attempt",
 	markConfirmedAgain:            "write acknowledged after a further confirmation",
 	markCopyRepeated:              "copy repeated after a rename onto its source",
 	markContentOfOverlappingWrite: "shared content comes from an overlapping write",

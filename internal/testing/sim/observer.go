@@ -31,6 +31,8 @@ type pendingVote struct {
 	stopEpoch cluster.Epoch
 	// check is the record of a CheckStripes.
 	check *stripeCheck
+	// receipt is the record of a Stage.
+	receipt *stageReceipt
 }
 
 // observeRequest checks a request as it is sent, even if it is then lost.
@@ -66,6 +68,7 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.
 		s.markIf(m.Incomplete != 0, markStagingReported)
 	case *wire.Stage:
 		s.markIf(m.Committed, markSharedStripeRebuilt)
+		return pendingVote{receipt: p.observeStage(m)}
 	case *wire.Recover:
 		s.markIf(p.isReadOnly, markRecoveryForReader)
 	}
@@ -170,6 +173,10 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		s.markIf(m.Status == wire.StatusBehind, markMemberBehind)
 		s.markIf(m.Status == wire.StatusSuperseded, markAcceptSuperseded)
 		s.markIf(m.Status == wire.StatusNoSpace, markAcceptOnFullDisk)
+	case *wire.StatusReply:
+		if c.vote.receipt != nil && m.Status == wire.StatusOK {
+			c.vote.receipt.isAcknowledged = true
+		}
 	case *wire.CheckStripesReply:
 		// The writer never sees the reply to a duplicate, so that one neither confirms a stripe nor withdraws a confirmation.
 		if m.Status == wire.StatusOK && c.done != nil {

@@ -30,6 +30,8 @@ type process struct {
 	stager *staging.Stager
 	// stripeChecks has each CheckStripes that the process has sent.
 	stripeChecks []*stripeCheck
+	// receipts has each Stage that it has sent.
+	receipts []*stageReceipt
 
 	// groups[id-1] is the cached record of group id. While isMapFrozen, the process cannot reach the controllers.
 	groups                        []*cluster.Group

@@ -84,6 +84,7 @@ var steps = []step{
 	{weight: 4, run: (*placementGroup).startSharingScenario},
 	{weight: 30, isRequired: true, run: (*placementGroup).shareDegradedContent},
 	{weight: 6, run: (*placementGroup).replaceConfirmedHolders},
+	{weight: 6, run: (*placementGroup).isolateStagedHolders},
 	{weight: 3, run: (*placementGroup).readAbandonedWrite},
 	{weight: 1, run: (*placementGroup).writeLongHistory},
 	{weight: 2, run: (*placementGroup).addAllocation},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -59,6 +60,29 @@ func (g *placementGroup) replaceConfirmedHolders() {
 	})
 	isStepEnded = true
 	g.setIsolation(absent, false)
+}
+
+// isolateStagedHolders stages a blob on 9 members, and isolates three of them as the tenth returns. Then W members accept, and 6 hold it.
+func (g *placementGroup) isolateStagedHolders() {
+	c, lost := g.drawClient(), g.drawSlots(cluster.MemberCount-cluster.WriteQuorum+1)
+	var absent cluster.SlotSet
+	absent.Add(slices.Collect(lost.All())[0])
+	isStepEnded := false
+	g.setIsolation(absent, true)
+	g.runWithHealthyNetwork(func() {
+		c.stageContent(history.Change{Kind: history.ChangePut, Path: g.drawPath()}, g.drawStagedContent(), func(o *operation) {
+			c.AfterFunc(10*time.Millisecond, func() {
+				if !isStepEnded {
+					g.setIsolation(absent, false)
+					g.setIsolation(lost&^absent, true)
+				}
+				c.commitContent(o, nil)
+			})
+		})
+		g.clock.Advance(100 * time.Millisecond)
+	})
+	isStepEnded = true
+	g.setIsolation(lost, false)
 }
 
 // stageContent uploads content for change. If that succeeds, it passes commit the operation.
@@ -177,6 +201,7 @@ func (r *contentRouter) observeConfirmations(confirm router.Confirmer) router.Co
 	return func(submission *coordinator.Submission, timeout time.Duration, done func(error)) func() {
 		r.template.evidence.discardChecks()
 		return confirm(submission, timeout, func(err error) {
+			r.template.evidence.confirmedAt = r.client.GetElapsed()
 			r.afterConfirmation()
 			done(err)
 		})
