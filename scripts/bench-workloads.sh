@@ -5,13 +5,17 @@
 #
 # usage: S3_ENDPOINTS=URL,... AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=... bench-workloads.sh WORKLOAD...
 # OSTRAKA is the binary of the load generator. DURATION and WARM_UP are in seconds. Needs jq.
+# put-8m and get-8m move files of 8 MiB, or of another number, over 16 connections; put-8m-one and get-8m-one over one.
 # A workload named *-paused is an open loop: DURATION seconds healthy, then as long with SIGSTOP sent to the node process PAUSED_PID.
 set -euo pipefail
 : "${OSTRAKA:=ostraka}" "${DURATION:=10}" "${WARM_UP:=2}"
 
 get_workload_flags() { # WORKLOAD
   local small="--min-size 4KiB --max-size 4KiB" medium="--min-size 64KiB --max-size 64KiB"
-  local large="--min-size 64MiB --max-size 64MiB --concurrency 16 --allocations 16 --paths 2 --zipf 0 --unsigned-payload"
+  local mebibytes=${1//[^0-9]/} connection_count=16
+  [[ $1 != *-one ]] || connection_count=1
+  local large="--min-size ${mebibytes}MiB --max-size ${mebibytes}MiB --concurrency $connection_count --allocations $connection_count"
+  large+=" --zipf 0 --unsigned-payload"
   # Saves go to many paths, so that few of them overlap on one path and conflict.
   local save="--mix put=1 --paths 10000 --preload 0 --directory-size 1000" open="--mix get=1 --paths 10"
   local two_windows="--duration $((2 * DURATION))s --window ${DURATION}s --concurrency 2048"
@@ -26,8 +30,8 @@ get_workload_flags() { # WORKLOAD
     get-64k) echo "$open $medium" ;;
     put-one) echo "$save $small --concurrency 1" ;;
     get-one) echo "$open $small --concurrency 1 --allocations 10" ;;
-    put-64m) echo "--mix put=1 $large --paths 100 --preload 0" ;;
-    get-64m) echo "--mix get=1 $large" ;;
+    put-*m | put-*m-one) echo "--mix put=1 $large --paths $((6400 / mebibytes)) --preload 0" ;;
+    get-*m | get-*m-one) echo "--mix get=1 $large --paths $((mebibytes < 64 ? 16 : 2))" ;;
     list) echo "--mix list=1 $small" ;;
     create-buckets) echo "--allocations 1000 --allocation-prefix b$RANDOM- --preload 0 --duration 1ms --warm-up 0s" ;;
     busy-bucket) echo "$save $small --allocations 1 --paths 100000 --zipf 0 --concurrency 500" ;;
@@ -80,7 +84,7 @@ run_generator() { # WORKLOAD
   read -ra flags <<<"$(get_workload_flags "$1")"
   # With small files, further threads in the generator only spin, and take cores from the servers.
   thread_count=$(nproc)
-  [[ $1 == *-64m ]] || thread_count=$(((thread_count + 7) / 5))
+  [[ $1 == *[0-9]m* ]] || thread_count=$(((thread_count + 7) / 5))
   { GOMAXPROCS=$thread_count "$OSTRAKA" bench --json --endpoints "$S3_ENDPOINTS" --warm-up "${WARM_UP}s" --duration "${DURATION}s" \
     "${flags[@]}" >"$report"; } 2>&1
 }
