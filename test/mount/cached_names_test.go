@@ -203,7 +203,7 @@ func TestUnavailableFileBlocksOnlyItsReads(t *testing.T) {
 	c.MustRun("repair", "pause")
 	c.Kill("node-0", "node-1", "node-2")
 	f.PutFile("degraded", []byte(makeText("degraded", 50_000)))
-	f.PutFile("large", []byte(makeText("large", 1<<20)))
+	f.PutFile("large", []byte(makeText("large", 2<<20)))
 	c.Start("node-0", "node-1", "node-2")
 	c.WaitReady("node-0", "node-1", "node-2")
 	// The version at which the reader has opened the file is pruned, but the file stays current.

@@ -245,7 +245,7 @@ func testQuota(t *testing.T, f *fixture) {
 func testPruning(t *testing.T, f *fixture) {
 	content := makeText("kept", 1<<20)
 	f.PutFile("edited", []byte(content))
-	f.PutFile("replaced", []byte(makeText("replaced", 1<<20)))
+	f.PutFile("replaced", []byte(makeText("replaced", 2<<20)))
 	file := f.first.openFile("edited", os.O_WRONLY)
 	for _, offset := range []int64{0, 2 << 20} {
 		writeTextAt(t, file, "edit", offset)

@@ -72,7 +72,7 @@ func TestKnownBugOpenFailsInADirectoryThatIsSwappedTwice(t *testing.T) {
 
 func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
 	f := newFixture(t, startCluster(t))
-	f.PutFile("file", []byte(makeText("original", 1<<20)))
+	f.PutFile("file", []byte(makeText("original", 2<<20)))
 	writer, reader := f.first.openFile("file", os.O_WRONLY), f.second.openFile("file", os.O_RDONLY)
 	probe, err := f.Open(t.Context(), "file")
 	require.NoError(t, err)
@@ -88,7 +88,7 @@ func TestKnownBugOpenFileIsPrunedAfterItsReplacement(t *testing.T) {
 	require.ErrorIs(t, err, unix.ESTALE, "the bug is fixed: expect the original content, and remove the known issue")
 	require.ErrorIs(t, writer.Close(), unix.ESTALE)
 	copies := readMatchingFiles(t, f.second.getPath("file.conflict-partial-*"))
-	require.True(t, slices.Equal([]string{"ours" + string(make([]byte, 1<<20-4))}, copies), "expected a copy of the changed range")
+	require.True(t, slices.Equal([]string{"ours" + string(make([]byte, 2<<20-4))}, copies), "expected a copy of the changed range")
 	f.RequireFile("file", []byte("theirs"))
 }
 

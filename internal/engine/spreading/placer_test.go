@@ -231,6 +231,6 @@ func TestSpreadCommitTakesOneMoreRoundUnlessItsStoreIsSlow(t *testing.T) {
 		c.storeDelay = time.Second
 		require.Equal(t, time.Second+4*roundTrip, c.measureCommit(c.uploadStripes(1)), "the blob is confirmed again")
 		c.placer.avoidLocation(dataID)
-		require.Equal(t, 2*roundTrip, c.measureCommit(c.uploadStripes(1)))
+		require.Equal(t, roundTrip, c.measureCommit(c.uploadStripes(1)), "a local blob is checked beside its attempt")
 	})
 }
