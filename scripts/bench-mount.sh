@@ -3,6 +3,7 @@
 #
 # usage: bench-mount.sh [BENCHMARK_FLAG...]
 # BINARY_DIRECTORY has ostraka and mountbenchmark. The cluster is created in TMPDIR, which must not be a tmpfs.
+# SKIP_MD5=1 gives the mounts --skip-md5.
 # FAULT=pause pauses one node during studio-open or playback. FAULT=three also kills one, and restarts one with an empty disk.
 set -euo pipefail
 : "${BINARY_DIRECTORY:=bin}" "${MOUNT_COUNT:=2}" "${FAULT:=none}"
@@ -29,7 +30,7 @@ start_ostraka() {
   "$ostraka" allocation create benchmark >/dev/null
   for mount in "${mounts[@]}"; do
     mkdir "$mount"
-    "$ostraka" mount benchmark "$mount" --detach --cache-dir "$mount-cache"
+    "$ostraka" mount benchmark "$mount" --detach --cache-dir "$mount-cache" ${SKIP_MD5:+--skip-md5}
   done
   [[ $FAULT == none ]] || fault_command="kill -STOP $(get_node_pid 3)"
   [[ $FAULT != three ]] || fault_command+="; kill -KILL $(get_node_pid 1) $(get_node_pid 2); sleep 0.2

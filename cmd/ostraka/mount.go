@@ -46,6 +46,7 @@ save fails with ESTALE, and is kept beside the file as NAME.conflict-AUTHOR-TIME
 	flags.StringVar(&config.CacheDirectory, cacheDirectoryFlag, "",
 		"`directory` for cached content and for the content of failed saves (default ~/.cache/ostraka/mount)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "limit on the cached content in that directory; 0 caches only in memory")
+	flags.BoolVar(&config.SkipsMD5, "skip-md5", false, "write large files faster, without their MD5 as the ETag")
 	flags.DurationVar(&config.Timeout, "timeout", mount.DefaultTimeout, "`time` for which a call waits for a quorum before it gets EIO")
 	flags.BoolVar(&shouldDetach, "detach", false, "return once the directory is mounted, and log to "+mountLogName+" in the cache directory")
 

@@ -39,6 +39,9 @@ type Config struct {
 	// CacheDirectory takes up to CacheBytes of cached content, unsaved content that exceeds the memory, and failed saves.
 	CacheDirectory string
 	CacheBytes     int64
+	// SkipsMD5 frees one stream of writes from the speed of MD5 on one core. It is off by default because a file above 256 KiB then
+	// has no MD5 as its ETag, so rclone --checksum compares only sizes. Set it for capture or export: journal/md5-beside-writes.md.
+	SkipsMD5 bool
 	// Timeout bounds each wait for a quorum.
 	Timeout time.Duration
 

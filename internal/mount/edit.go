@@ -77,6 +77,7 @@ func truncateTo(size int64) func(context.Context, *edit) error {
 // beginEdit takes edits.New or edits.NewCreation. It needs both locks, unless the kernel does not know n yet.
 func (f *fileSystem) beginEdit(n *node, saver procfs.Process, begin func(*content.Draft, *tree.Entry, procfs.Process) *edits.Edit) {
 	n.edit = &edit{Edit: begin(content.NewDraft(n.Entry.Content, n.volume, &f.spool), &n.Entry, saver)}
+	n.edit.Draft.SkipsMD5 = f.config.SkipsMD5
 	n.edit.InheritedFailure = n.volume.bases.FindLostChange(n.GetPath(), saver.UserID, n.Entry.Stamp)
 }
 

@@ -13,6 +13,9 @@ import (
 // Each range is a piece of a stored version, a piece of a segment, or a hole. Full segments are uploaded
 // while the writes continue, so a draft needs bounded local space whatever the order of its writes.
 type Draft struct {
+	// SkipsMD5 may be set before the first write. Content above erasure.InlineLimit then gets an ETag of the form "hex-1".
+	SkipsMD5 bool
+
 	source Source
 	stager Stager
 	space  *SpoolSpace
@@ -161,7 +164,7 @@ func (d *Draft) WaitForSpace(ctx context.Context) error {
 func (d *Draft) WriteAt(data []byte, offset int64) error {
 	d.prefixMD5.recordChange(offset)
 	err := d.storeData(data, offset)
-	if err == nil {
+	if err == nil && !d.SkipsMD5 {
 		d.prefixMD5.recordWrite(data, offset)
 	}
 	return err

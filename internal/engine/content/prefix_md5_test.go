@@ -87,3 +87,15 @@ func TestOnlyWholeCopyKeepsMD5(t *testing.T) {
 		require.Equal(t, name == "whole", etag.MD5 == md5.Sum(makeData(1, size)), name)
 	}
 }
+
+func TestDraftThatSkipsMD5HasItOnlyForASmallFile(t *testing.T) {
+	store, source := newTestSource(NewCache(2<<20, nil))
+	for size, expectedPartCount := range map[int]int{erasure.InlineLimit: 0, erasure.InlineLimit + 1: 1} {
+		base := NewVersion(source, nil)
+		d := NewDraft(base, store, &SpoolSpace{MaxMemoryBytes: 1 << 30})
+		d.SkipsMD5 = true
+		require.NoError(t, d.WriteAt(makeData(0, size), 0))
+		_, prepared := saveDraft(t, d, base)
+		require.EqualValues(t, expectedPartCount, prepared.Body.Content.ETag.PartCount, "size %d", size)
+	}
+}
