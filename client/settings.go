@@ -12,16 +12,16 @@ import (
 const UnlimitedRetention time.Duration = math.MaxInt64
 
 // Placement says whether an allocation stores the content of its large files in other groups than its own. The zero value acts as
-// PlacementSingle.
+// PlacementAuto, and below cluster version 5 as PlacementSingle.
 type Placement = history.Placement
 
 // The values of SettingsUpdate.Placement.
 const (
-	// PlacementSingle keeps new content on the allocation's own 10 nodes.
+	// PlacementSingle keeps content on the allocation's own 10 nodes, and moves spread content back.
 	PlacementSingle = history.PlacementSingle
-	// PlacementAuto spreads new content once the allocation takes 2% of a member, or a member lacks space.
+	// PlacementAuto spreads content once the allocation takes 2% of a member, or 0.2% of a full one.
 	PlacementAuto = history.PlacementAuto
-	// PlacementSpread spreads new content at any size.
+	// PlacementSpread spreads content at any size.
 	PlacementSpread = history.PlacementSpread
 )
 

@@ -117,6 +117,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [status-evidence](status-evidence.md) | The status asserts only what it has measured | Current |
 | [placement-by-bytes](placement-by-bytes.md) | Slots are placed and balanced by bytes | Current |
 | [small-slots](small-slots.md) | New blobs avoid a data group with a large slot, so all survivors share a lost rack | Current |
+| [relocation](relocation.md) | A blob moves to another group by a record that names its copy, so large allocations spread by default | Current |
 
 ## Interfaces
 

@@ -152,7 +152,7 @@ func newAllocationSetCommand() *cobra.Command {
 	flags.Var((*scheduleValue)(&schedule), scheduleFlag, "snapshots to create and keep, such as hourly=24,daily=30,weekly=8, or none")
 	flags.Lookup(scheduleFlag).DefValue = ""
 	flags.TextVar(&placement, "placement", placement,
-		"`mode` for new large files: single (on the allocation's 10 nodes), spread (on other groups), or auto (spread once it is large)")
+		"`mode` for large files: single (on the allocation's 10 nodes), spread (on other groups), or auto (the default: spread once large)")
 	flags.Lookup("placement").DefValue = ""
 	flags.BoolVar(&isForced, forceFlag, false, "permit --retention 0, and a number of minutes that destroys earlier versions")
 	command.MarkFlagsOneRequired("conflict-mode", "quota", "total-quota", "retention", "read-only", scheduleFlag, "placement")
@@ -191,7 +191,7 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 		if totalQuota := byteSize(summary.Settings.TotalQuotaBytes); totalQuota > 0 {
 			fmt.Fprintf(output, "total quota:\t%s (limits the stored bytes)\n", totalQuota.String())
 		}
-		if placement := summary.Settings.Placement; placement != 0 {
+		if placement := summary.Settings.Placement; placement != 0 || summary.SpreadByteCount > 0 {
 			fmt.Fprintf(output, "placement:\t%v (%d stored bytes are in other groups)\n", placement, summary.SpreadByteCount)
 		}
 		if summary.Settings.ReadOnly {

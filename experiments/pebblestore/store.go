@@ -124,6 +124,9 @@ func (s *Store) NewSnapshot() kv.Snapshot { return snapshot{reader{s.db.NewSnaps
 // GetSpaceLevel implements kv.Store.
 func (*Store) GetSpaceLevel() kv.SpaceLevel { return kv.SpaceAvailable }
 
+// IsNearlyFull implements kv.Store.
+func (*Store) IsNearlyFull() bool { return false }
+
 // WaitForUploadCapacity does nothing, because Pebble has its own write stalls.
 func (*Store) WaitForUploadCapacity(int) {}
 

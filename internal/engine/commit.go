@@ -100,8 +100,8 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 	return result, err
 }
 
-// CommitTo is Commit of a valid operation to a resolved ID. It checks no grant, and frees no blob after an error.
-func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
+// commitMutation is CommitTo with the content as m has it.
+func (c Call) commitMutation(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
 	caller, err := runCommitCheck(ctx, &m.Operation)
 	if err != nil {
 		return history.Result{}, err
@@ -118,6 +118,9 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 		}
 		caller.setRequest(&m.Operation)
 		result, err = c.submitMutation(ctx, m)
+	}
+	if err == nil {
+		c.engine.locations.SetShortOfSpace(id, result.IsShortOfSpace)
 	}
 	switch status, isStatus := errors.AsType[staging.StatusError](err); {
 	case isStatus:

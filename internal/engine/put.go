@@ -107,7 +107,7 @@ func (c Call) PrepareBody(
 	if err != nil {
 		return PreparedBody{}, err
 	}
-	if isComplete {
+	if isComplete && (!isSpreadSize(head) || !c.engine.locations.IsShortOfSpace(base.allocation)) {
 		// A small file stays in its allocation's own group, also if it is staged.
 		base.locations = nil
 	}

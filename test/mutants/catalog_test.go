@@ -157,7 +157,7 @@ var _ = registerMutants([]mutant{
 	},
 	{
 		"abort-releases-named-blob", simulatorTest, []edit{
-			{"replication/history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"},
+			{"replication/history/blobs.go", "if !found || !record.hasFragments() {", "if _ = record; true {"},
 		},
 	},
 })

@@ -104,6 +104,8 @@ type Store interface {
 	NewSnapshot() Snapshot
 	// GetSpaceLevel is cheap enough to call for each request.
 	GetSpaceLevel() SpaceLevel
+	// IsNearlyFull reports whether a little more data would make the level SpaceLow.
+	IsNearlyFull() bool
 	// GetMetadataBudget returns the bytes of keys and values that can be written while enough remains to free space. It is as cheap.
 	GetMetadataBudget() int64
 	// GetCachedView returns the same store, except that a read panics with ErrUncached instead of waiting

@@ -14,19 +14,20 @@ import (
 // ValidateAllocationName refuses such a name.
 const dataNamePrefix = "data@"
 
-// PlanLocationsEndpoint lists the data allocations of an owner, and adds those that it needs.
-var PlanLocationsEndpoint = Endpoint[LocationRequest, []history.Location]{Path: "/v1/allocations/locations", IsWrite: true}
+// PlanSpreadingEndpoint lists the data allocations of an owner, and adds those that it needs. It serves the nodes of the owner's group.
+var PlanSpreadingEndpoint = Endpoint[history.PlanRequest, history.Plan]{Path: "/v1/allocations/plan", IsWrite: true}
 
-// LocationRequest comes from a node of the owner's group.
-type LocationRequest struct {
-	Owner cluster.AllocationID `json:"owner"`
-	// Unless Placement may spread, the request changes nothing, and each weight of the reply is 0.
-	Placement history.Placement `json:"placement"`
-}
+// PlanLocationsEndpoint is PlanSpreadingEndpoint below cluster version 5, where no blob is relocated.
+var PlanLocationsEndpoint = Endpoint[history.PlanRequest, []history.Location]{Path: "/v1/allocations/locations", IsWrite: true}
 
-// PlanLocations returns all data allocations that the catalog has for the owner.
-func (c *Client) PlanLocations(ctx context.Context, request LocationRequest) ([]history.Location, error) {
-	return dereference(call(ctx, c.transport, PlanLocationsEndpoint, &request))
+// PlanLocations returns the plan for an owner.
+func (c *Client) PlanLocations(ctx context.Context, request history.PlanRequest) (history.Plan, error) {
+	if c.GetMap().ClusterVersion >= 5 {
+		return dereference(call(ctx, c.transport, PlanSpreadingEndpoint, &request))
+	}
+	request = history.PlanRequest{Owner: request.Owner, Placement: request.Placement}
+	locations, err := dereference(call(ctx, c.transport, PlanLocationsEndpoint, &request))
+	return history.Plan{Locations: locations}, err
 }
 
 // MakeDataNamePrefix returns the prefix of the names of the owner's data allocations.

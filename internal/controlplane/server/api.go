@@ -89,6 +89,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.FetchShardsEndpoint, nodes, linearizable, c.fetchShards)
 	addRoute(c, mux, api.ListCatalogEndpoint, nodes, linearizable, c.listCatalog)
 	addRoute(c, mux, api.PlanLocationsEndpoint, nodes, leaderOnly, c.planLocations)
+	addRoute(c, mux, api.PlanSpreadingEndpoint, nodes, leaderOnly, c.planSpreading)
 	addRoute(c, mux, api.LookUpGroupEndpoint, nodes, leaderOnly, c.lookUpGroup)
 	addRoute(c, mux, api.DiscardGroupEndpoint, admins, leaderOnly, c.discardGroup)
 	addRoute(c, mux, api.AdoptAllocationEndpoint, admins, leaderOnly, c.adoptAllocation)

@@ -14,24 +14,36 @@ import (
 
 const findingOrphanedData api.FindingKind = "orphaned_data"
 
-func (c *controller) planLocations(ctx context.Context, from caller, request *api.LocationRequest) (*[]history.Location, error) {
-	fullNodes := c.health.ListAvoidedNodes()
-	locations, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) ([]history.Location, error) {
+func (c *controller) planSpreading(ctx context.Context, from caller, request *history.PlanRequest) (*history.Plan, error) {
+	avoidedNodes, fullNodes, usage := c.health.ListAvoidedNodes(), c.health.Overview.ListFullNodes(), c.health.Overview.GetUsage()
+	// After a start, a full node counts as empty until its group's size has arrived.
+	if request.LocalBytes >= history.MinSpreadSize && (usage == nil || usage.SlotBytes[request.Owner.Group] == 0) {
+		return nil, api.NewError(api.ErrUnavailable, "no member has reported the size of group %d", request.Owner.Group)
+	}
+	plan, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (history.Plan, error) {
 		if err := checkNodeIsInGroup(t.Base, from, request.Owner.Group); err != nil {
-			return nil, err
+			return history.Plan{}, err
 		}
-		t.FullNodes, t.Usage = fullNodes, c.health.Overview.GetUsage()
-		return membership.PlanLocations(t, request)
+		t.FullNodes, t.Usage = avoidedNodes, usage
+		return membership.PlanLocations(t, request, fullNodes)
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, location := range *locations {
+	for _, location := range plan.Locations {
 		if err := c.syncGroup(ctx, location.ID.Group); err != nil {
 			return nil, err
 		}
 	}
-	return locations, nil
+	return plan, nil
+}
+
+func (c *controller) planLocations(ctx context.Context, from caller, request *history.PlanRequest) (*[]history.Location, error) {
+	plan, err := c.planSpreading(ctx, from, request)
+	if err != nil {
+		return nil, err
+	}
+	return &plan.Locations, nil
 }
 
 // addDataGrants extends each grant to the allocation's data allocations, for the processes that check grants. Those fetch a key

@@ -35,10 +35,10 @@ func TestClientFollowsOnlyTheGroupsOfItsAllocations(t *testing.T) {
 	require.Equal(t, members[0].RunID, user.GetRunID(members[0].getID()))
 	require.Len(t, user.GetMap().Groups, 1)
 
-	locations, err := members[1].PlanLocations(t.Context(), api.LocationRequest{Owner: film.ID, Placement: history.PlacementSpread})
+	plan, err := members[1].PlanLocations(t.Context(), history.PlanRequest{Owner: film.ID, Placement: history.PlacementSpread})
 	require.NoError(t, err)
-	require.NotEmpty(t, locations)
-	for _, location := range locations {
+	require.NotEmpty(t, plan.Locations)
+	for _, location := range plan.Locations {
 		waitUntil(t, func() bool { return user.GetGroup(location.ID.Group) != nil })
 	}
 }

@@ -14,7 +14,8 @@ const locationRefreshInterval = time.Second
 // LocationCache has the locations that earlier reads have returned, for an upload that no read of its own precedes.
 // It has no entry for an allocation without any. The zero value is empty, and safe for concurrent use.
 type LocationCache struct {
-	entries sync.Map // cluster.AllocationID to locationEntry
+	entries     sync.Map // cluster.AllocationID to locationEntry
+	shortOwners sync.Map // cluster.AllocationID to nil
 }
 
 type locationEntry struct {
@@ -35,5 +36,22 @@ func (c *LocationCache) SetLocations(owner cluster.AllocationID, locations []his
 		c.entries.Delete(owner)
 	} else {
 		c.entries.Store(owner, locationEntry{locations, time.Now()})
+	}
+}
+
+// IsShortOfSpace returns history.Result.IsShortOfSpace of the owner's last write.
+func (c *LocationCache) IsShortOfSpace(owner cluster.AllocationID) bool {
+	_, isShort := c.shortOwners.Load(owner)
+	return isShort
+}
+
+// SetShortOfSpace records the result of a write.
+func (c *LocationCache) SetShortOfSpace(owner cluster.AllocationID, isShort bool) {
+	switch {
+	case isShort == c.IsShortOfSpace(owner):
+	case isShort:
+		c.shortOwners.Store(owner, nil)
+	default:
+		c.shortOwners.Delete(owner)
 	}
 }

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // Target is the allocation of a body.
@@ -23,9 +26,10 @@ type Target struct {
 }
 
 // Upload is transfer.StagedBody.Upload with a location for each blob. If a data group fails within the body's first window of
-// stripes, the body goes to the owner's group, as new blobs. A later failure fails the upload, because the body cannot be read again.
+// stripes, the body goes to the owner's group, as new blobs. After a lack of space, which costs no timeout, it first tries the other
+// data groups. A later failure fails the upload, because the body cannot be read again.
 func (p *Placer) Upload(ctx context.Context, target Target, request transfer.UploadRequest) (*transfer.StagedBody, history.ETag, error) {
-	if len(target.Locations) > 0 {
+	for range target.Locations {
 		u := &placedUpload{Target: target, ctx: ctx, placer: p, request: request, replayLimit: (p.Stager.GetWindow() + 1) * erasure.StripeSize}
 		staged, etag, err := u.stageBody()
 		if err == nil || len(u.ranges) == 0 || u.hasReadFailed || ctx.Err() != nil {
@@ -35,12 +39,24 @@ func (p *Placer) Upload(ctx context.Context, target Target, request transfer.Upl
 		if u.size > int64(u.replayLimit) {
 			return staged, etag, err
 		}
-		staged.ForgetBlobs(p.Stager)
-		request.Body = io.MultiReader(append(u.replay, request.Body)...)
+		p.abortBody(staged)
+		if request.Body = io.MultiReader(append(u.replay, request.Body)...); !errors.Is(err, wire.ErrNoSpace) {
+			break
+		}
 	}
 	staged := &transfer.StagedBody{Allocation: target.Owner}
 	etag, err := staged.Upload(ctx, request)
 	return staged, etag, err
+}
+
+// abortBody frees the blobs of an abandoned attempt in the background. They would otherwise stay until the staging timeout.
+func (p *Placer) abortBody(staged *transfer.StagedBody) {
+	staged.ForgetBlobs(p.Stager)
+	for _, blob := range staged.Blobs {
+		abort := router.Write{Allocation: blob.GetAllocation(staged.Allocation)}
+		abort.Submission.Operation.Changes = []history.Change{{Kind: history.ChangeAbortBlob, Blob: blob.ID}}
+		p.Router.Commit(abort, func(history.Result, error) {})
+	}
 }
 
 // placedUpload is the reader of a body. It acquires each blob's range in Read, because a staging.Placement must not block.

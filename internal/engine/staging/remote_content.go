@@ -35,6 +35,8 @@ func (c *confirmation) storeRemoteBlobs(proceed func()) {
 	}
 	finishStore := func(location cluster.AllocationID, err error) {
 		switch pendingCount--; {
+		case errors.Is(err, wire.ErrNoSpace) && errors.Is(err, wire.ErrOutcomeUnknown):
+			c.endConfirmation(0, fmt.Errorf("%w: in data allocation %v", wire.ErrNoSpace, location))
 		case errors.Is(err, wire.ErrNoSpace), errors.Is(err, wire.ErrPermission), errors.Is(err, StatusError(history.StatusBlobAborted)):
 			c.endConfirmation(0, err)
 		case err != nil:

@@ -30,8 +30,19 @@ func getResultError(result history.Result, err error) error {
 
 // ReserveRange commits a reservation of blobCount IDs. The owner's members seal it in time, unless the caller does.
 func (s *Stager) ReserveRange(r Router, owner, location cluster.AllocationID, blobCount uint32, done func(*Reservation, error)) {
+	s.commitReservation(r, history.ChangeReserveRange, owner, location, blobCount, done)
+}
+
+// ReserveCopies is ReserveRange for a relocation.
+func (s *Stager) ReserveCopies(r Router, owner, location cluster.AllocationID, blobCount uint32, done func(*Reservation, error)) {
+	s.commitReservation(r, history.ChangeReserveCopies, owner, location, blobCount, done)
+}
+
+func (s *Stager) commitReservation(
+	r Router, kind history.ChangeKind, owner, location cluster.AllocationID, blobCount uint32, done func(*Reservation, error),
+) {
 	reservation := &Reservation{owner: owner, location: location, counters: history.DrawBlobRange(s.env.Random(), blobCount), ids: s.env.IDs}
-	reservation.commitChange(r, history.ChangeReserveRange, func(err error) {
+	reservation.commitChange(r, kind, func(err error) {
 		if err != nil {
 			reservation = nil
 		}

@@ -283,7 +283,7 @@ func (d *Download) startFetch(s *segment) {
 	fetchCount.Add(1)
 	fetch := d.link.BeginFetch(int64(s.end-s.start), d.env.Clock.GetElapsed())
 	request := d.makeRequest(s)
-	s.cancel = coordinator.FetchStripe(d.env, request, func(bySlot *erasure.Fragments, err error) {
+	s.cancel = coordinator.FetchFileStripe(d.env, d.allocation, request, func(bySlot *erasure.Fragments, err error) {
 		fetchCount.Add(-1)
 		d.link.EndFetch(fetch, err == nil, d.env.Clock.GetElapsed())
 		if s.err = err; err != nil {

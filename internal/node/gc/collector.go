@@ -69,8 +69,10 @@ type Options struct {
 	Submit func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error))
 	// RemoveCatalogEntry does not block, and later calls done. If it is nil, the catalog is left unchanged.
 	RemoveCatalogEntry func(allocation cluster.AllocationID, done func(error))
-	// PlanLocations does not block, and later calls done with all data allocations of owner. If it is nil, none is added.
-	PlanLocations func(owner cluster.AllocationID, placement history.Placement, done func([]history.Location, error))
+	// PlanLocations does not block, and later calls done with the controllers' plan. If it is nil, no data allocation is added.
+	PlanLocations func(request history.PlanRequest, done func(history.Plan, error))
+	// Relocate does not block, and later calls done with the version that has moved some of the blobs. If it is nil, no blob moves.
+	Relocate func(request RelocationRequest, done func(version uint64, err error))
 	// ForeignEnvironment also reaches the groups in which the node has no slot. The default is the environment of repair.
 	ForeignEnvironment *wire.Environment
 	// CapacityBytes is that of the node.
@@ -93,7 +95,7 @@ type Collector struct {
 
 	prunes, uploads, stagings, deletions, discards *scheduler.Queue[cluster.AllocationID]
 	releases, ownerChecks, usageCounts, plans      *scheduler.Queue[cluster.AllocationID]
-	maintenances, finalDeletions                   *scheduler.Queue[cluster.AllocationID]
+	maintenances, finalDeletions, relocations      *scheduler.Queue[cluster.AllocationID]
 	flushes                                        *scheduler.Queue[struct{}]
 	// discardPasses maps an allocation to its unfinished discardPass.
 	discardPasses sync.Map
@@ -104,8 +106,7 @@ type Collector struct {
 	unflushed   map[cluster.AllocationID]bool
 	stagedBlobs map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob
 	pressures   map[cluster.GroupID]*pressure
-	// planDelays has the allocations whose placement may spread.
-	planDelays map[cluster.AllocationID]time.Duration
+	spreaders   map[cluster.AllocationID]*spreader
 }
 
 // New returns a collector that has no work until Start.
@@ -120,7 +121,7 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 		unflushed:    map[cluster.AllocationID]bool{},
 		stagedBlobs:  map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob{},
 		pressures:    map[cluster.GroupID]*pressure{},
-		planDelays:   map[cluster.AllocationID]time.Duration{},
+		spreaders:    map[cluster.AllocationID]*spreader{},
 		repairer:     repairer,
 	}
 	c.ForeignEnvironment = cmp.Or(c.ForeignEnvironment, env)
@@ -135,6 +136,7 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 	c.releases = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runReleases)
 	c.ownerChecks = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runOwnerCheck)
 	c.plans = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runPlan)
+	c.relocations = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runRelocation)
 	c.usageCounts = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runUsageCount)
 	c.maintenances = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runMaintenance)
 	c.discards = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDiscard)

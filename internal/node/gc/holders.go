@@ -21,7 +21,9 @@ type stripeRun struct {
 type holderCheck struct {
 	env   *wire.Environment
 	owner cluster.AllocationID
-	pages []*holderPage
+	// isProbe means that no prune waits for the files.
+	isProbe bool
+	pages   []*holderPage
 	// lastPages has the last of pages for each allocation that holds content.
 	lastPages  map[cluster.AllocationID]*holderPage
 	rangeCount int
@@ -37,10 +39,24 @@ type holderPage struct {
 	stripeCount uint32
 }
 
-func (c *Collector) newHolderCheck(owner cluster.AllocationID) *holderCheck {
-	return &holderCheck{
-		env: c.ForeignEnvironment, owner: owner, lastPages: map[cluster.AllocationID]*holderPage{}, unconfirmed: map[int][]stripeRun{},
+func newHolderCheck(env *wire.Environment, owner cluster.AllocationID) *holderCheck {
+	return &holderCheck{env: env, owner: owner, lastPages: map[cluster.AllocationID]*holderPage{}, unconfirmed: map[int][]stripeRun{}}
+}
+
+// CountHolders calls done with the fewest members that confirm any one stripe, for each of the blobs of owner.
+func CountHolders(env *wire.Environment, owner cluster.AllocationID, blobs []history.Blob, done func([]int)) {
+	check := newHolderCheck(env, owner)
+	check.isProbe = true
+	for _, blob := range blobs {
+		check.addFile(&history.File{Extents: []history.Extent{{Blob: blob, Length: blob.Size}}})
 	}
+	check.countHolders(func() {
+		confirmedCounts := make([]int, len(blobs))
+		for index, counts := range check.counts {
+			confirmedCounts[index] = counts.confirmed
+		}
+		done(confirmedCounts)
+	})
 }
 
 // fileHolders has the result for one file.
@@ -119,7 +135,7 @@ func (h *holderCheck) countHolders(done func()) {
 // requestSuccessors lets the full members of a data group use their reserve. The owner's members know the successors themselves.
 func (h *holderCheck) requestSuccessors(page *holderPage) {
 	group := h.env.Directory.GetGroup(page.request.Allocation.Group)
-	if page.request.Allocation == h.owner || group == nil {
+	if h.isProbe || page.request.Allocation == h.owner || group == nil {
 		return
 	}
 	request := &wire.CheckPrune{Allocation: page.request.Allocation, Epoch: group.Epoch}

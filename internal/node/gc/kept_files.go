@@ -94,7 +94,7 @@ func (p *releasePass) recordFailure(cause error) { p.cause, p.lostRuns = cause, 
 
 // checkKeptPage calls done with the ranges of the next page that may be released.
 func (c *Collector) checkKeptPage(allocation cluster.AllocationID, pass *releasePass, done func(ranges []history.KeptRange, isLast bool)) {
-	check := c.newHolderCheck(allocation)
+	check := newHolderCheck(c.ForeignEnvironment, allocation)
 	snapshot, state := c.openSnapshot(allocation)
 	if snapshot == nil {
 		pass.recordFailure(errBehind)

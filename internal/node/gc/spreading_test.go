@@ -33,8 +33,8 @@ func spreadAllocation(t *testing.T, base *fixture, uploadTimeout time.Duration) 
 	f.Collection = gc.Options{
 		Timeouts:           gc.Timeouts{Upload: uploadTimeout},
 		RemoveCatalogEntry: func(_ cluster.AllocationID, done func(error)) { f.Clock.AfterFunc(0, func() { done(nil) }) },
-		PlanLocations: func(_ cluster.AllocationID, _ history.Placement, done func([]history.Location, error)) {
-			f.Clock.AfterFunc(0, func() { done([]history.Location{{ID: f.data.Allocation, Weight: 1}}, nil) })
+		PlanLocations: func(_ history.PlanRequest, done func(history.Plan, error)) {
+			f.Clock.AfterFunc(0, func() { done(history.Plan{Locations: []history.Location{{ID: f.data.Allocation, Weight: 1}}}, nil) })
 		},
 	}
 	for _, member := range f.Group.Members {

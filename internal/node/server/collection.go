@@ -6,7 +6,9 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/node/gc"
+	"github.com/picoleta/ostraka/internal/node/relocation"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -28,13 +30,19 @@ func (s *server) makeCollectionOptions(ctx context.Context, own *wire.Environmen
 		Environment: env, Gateways: gateways, ListGateways: s.control.ListCachedGateways,
 		Self: wire.Home{Node: cluster.NodeID(s.credentials.Self.ID)}, CoordinatorCapacity: coordinatorCapacity,
 	})
+	stager := staging.NewStager(env)
+	stager.GetClusterVersion = func() wire.Version { return s.control.GetMap().ClusterVersion }
 	return gc.Options{
 		Timeouts: s.config.Collection, ForeignEnvironment: env, CapacityBytes: s.disk.store.GetUsage().Capacity,
-		PlanLocations: func(owner cluster.AllocationID, placement history.Placement, done func([]history.Location, error)) {
+		PlanLocations: func(request history.PlanRequest, done func(history.Plan, error)) {
 			go func() {
-				locations, err := s.control.PlanLocations(ctx, api.LocationRequest{Owner: owner, Placement: placement})
-				s.gate.run(func() { done(locations, err) })
+				plan, err := s.control.PlanLocations(ctx, request)
+				s.gate.run(func() { done(plan, err) })
 			}()
+		},
+		Relocate: func(request gc.RelocationRequest, done func(uint64, error)) {
+			started := &relocation.Relocation{Environment: env, Stager: stager, Router: s.router, RelocationRequest: request}
+			started.Start(func(version uint64, err error) { go s.gate.run(func() { done(version, err) }) })
 		},
 		Submit: func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
 			s.router.GetCoordinator(allocation).ObserveVersion(operation.KnownVersion)

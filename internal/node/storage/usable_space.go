@@ -7,3 +7,9 @@ func (s *Store) GetUsableSpace() (usage Usage, usableBytes int64) {
 	usage = Usage{last.getCapacity(), s.getUsedBytes(), last.getAvailableBytes(), last.getFilesystemFreeBytes()}
 	return usage, max(last.getUsedBytes()+usage.Available-2*last.getReserveSize(), 0)
 }
+
+// IsNearlyFull implements kv.Store. Its margin is half a reserve.
+func (s *Store) IsNearlyFull() bool {
+	d := s.getLastDevice()
+	return d.getAvailableBytes()+d.forecast.totalBytes.Load() < d.getWorkspaceSize()+3*d.getReserveSize()/2
+}

@@ -401,7 +401,7 @@ func (r *quorumRead) gatherFragments() {
 		r.conclusion = func() { decode(&r.fragments, nil) }
 	case (present|r.pending).Count() < cluster.DataCount || r.timerCount > 0:
 		request := StripeRequest{Allocation: r.coordinator.allocation, Blob: blob.ID, Class: wire.ClassForeground, Present: r.fragments}
-		r.conclusion = func() { FetchStripe(r.coordinator.env, request, decode) }
+		r.conclusion = func() { FetchFileStripe(r.coordinator.env, request.Allocation, request, decode) }
 	}
 }
 

@@ -41,6 +41,8 @@ type StripeRequest struct {
 	Latencies *MemberLatencies
 	// Frames, if set, may have requested the stripe already. It applies only without Needed and Piece.
 	Frames *FrameBuffer
+	// reportAbsence, if set, is called at most once, when the blob may be relocated.
+	reportAbsence func()
 }
 
 // FetchStripe calls done once, with all Needed fragments or any K, verified, or with an error.
@@ -157,8 +159,12 @@ func (f *stripeFetch) endEvent() {
 	} else if mustFinish && f.err == nil {
 		f.recordLatencies(now)
 	}
-	err := f.err
+	err, reportAbsence := f.err, func() {}
+	if f.request.reportAbsence != nil && !f.isComplete() && f.mayBeRelocated() {
+		reportAbsence, f.request.reportAbsence = f.request.reportAbsence, nil
+	}
 	f.mutex.Unlock()
+	reportAbsence()
 	if !mustFinish {
 		return
 	}

@@ -58,7 +58,10 @@ func AnswerQueryWithCache(reader kv.Reader, allocation cluster.AllocationID, sta
 		q.listUploads()
 	case QueryParts:
 		answer.Status = q.listParts()
+	case QueryCopy:
+		answer.Status = q.readCopy()
 	}
+	q.resolveAnswer()
 	return answer
 }
 

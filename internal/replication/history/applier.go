@@ -109,6 +109,7 @@ func (a *applier) applyOperation(index int, operation *Operation, isStale bool) 
 	a.guarded.isAll = a.guarded.isAll || (a.isLegacy() && guardsAllLegacyPaths(operation.Conditions))
 	result := a.result
 	result.Version, result.Time = a.version, a.state.Time
+	result.IsShortOfSpace = a.state.Relocation.IsShortOfSpace && a.state.Settings.Placement.MaySpread()
 	switch {
 	case isStale:
 		result.Status = StatusStale
@@ -253,13 +254,17 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeDeleteSnapshot:    (*applier).applyDeleteSnapshot,
 	ChangeMaintainSnapshots: (*applier).applyMaintainSnapshots,
 	ChangeCopyVersion:       (*applier).applyCopyVersion,
+
+	ChangeRelocateBlob:  (*applier).applyRelocateBlob,
+	ChangeReserveCopies: (*applier).applyReserveRange,
+	ChangeSetShortage:   (*applier).applySetShortage,
 }
 
 func (a *applier) applyChange(change *Change) Status {
 	if a.state.Deleted {
 		return StatusDeleted
 	}
-	if a.isMisdirected(change) {
+	if a.isMisdirected(change) || !a.hasFormat(changeKinds[change.Kind].minFormat) {
 		return StatusNotFound
 	}
 	if a.state.Settings.ReadOnly && change.Kind.needsWritableAllocation() {

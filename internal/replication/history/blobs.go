@@ -20,7 +20,18 @@ type blobRecord struct {
 	location cluster.AllocationID
 	// supersededCount of the references are those of old files, of which supersedingVersion has superseded the last. See IsBlobHidden.
 	supersededCount, supersedingVersion uint64
+	// size is Blob.Size if a batch of format 5 has given the staged blob its first reference in a file.
+	size int64
+	// relocated is the copy that has the fragments of a referenced blob, unless it is zero.
+	relocated Blob
+	// original is zero except in the record of a copy. It outlasts the copy, for readers that still name that.
+	original cluster.UniqueID
 }
+
+func (r blobRecord) isRelocated() bool { return r.relocated.Size > 0 }
+
+// hasFragments reports whether members keep fragments under the ID of the record.
+func (r blobRecord) hasFragments() bool { return r.referenceCount > 0 && !r.isRelocated() }
 
 var implicitBlobRecord = blobRecord{referenceCount: 1}
 
@@ -32,6 +43,9 @@ func (r *blobRecord) Code(c *codec.Codec) {
 		codec.Uint(c, &r.supersededCount)
 		codec.Uint(c, &r.supersedingVersion)
 	})
+	fields.CodeField(90, r.size != 0, func() { codec.Int(c, &r.size) })
+	fields.CodeField(91, r.isRelocated(), func() { r.relocated.Code(c) })
+	fields.CodeField(92, !r.original.IsZero(), func() { r.original.Code(c) })
 	fields.End()
 	c.Bool(&r.isStaged)
 	codec.Uint(c, &r.referenceCount)
@@ -48,7 +62,7 @@ func (a *applier) getBlobRecord(key []byte) (blobRecord, bool) {
 }
 
 func (a *applier) setBlobRecord(key []byte, record blobRecord) {
-	if !record.isStaged && record.referenceCount <= 1 && record.supersededCount == 0 {
+	if !record.isStaged && record.referenceCount <= 1 && record.supersededCount == 0 && !record.isRelocated() {
 		a.setValue(key, nil)
 		return
 	}
@@ -81,6 +95,12 @@ func (a *applier) nameContent(content *Content) ([]Extent, Status) {
 			a.work += int(blob.Size / stagedBytesPerWork)
 		case record.referenceCount == 0, record.location != blob.Location:
 			return nil, StatusBlobAborted
+		case a.hasFormat(5) && record.size != blob.Size:
+			// A relocation of the shorter blob would truncate it for its other references. A copy has no size, so no file names one.
+			return nil, StatusBlobAborted
+		}
+		if a.hasFormat(5) && !a.state.IsDataAllocation() {
+			record.size = blob.Size
 		}
 		record.referenceCount++
 		a.setBlobRecord(key, record)
@@ -112,11 +132,12 @@ func (a *applier) releaseExtents(extents []Extent) {
 		record, found := a.getBlobRecord(key)
 		// The count is 0 already only if a client has reused or aborted the ID of an inline blob.
 		record.referenceCount = max(record.referenceCount, 1) - 1
+		if record.referenceCount == 0 {
+			a.releaseFragments(extents[i].Blob, record)
+			record.relocated, record.size = Blob{}, 0
+		}
 		if found {
 			a.setBlobRecord(key, record)
-		}
-		if record.referenceCount == 0 {
-			a.releaseBlob(extents[i].Blob)
 		}
 	}
 }
@@ -138,19 +159,20 @@ func (a *applier) applyAbortBlob(change *Change) Status {
 	if !found {
 		a.setBlobRecord(key, blobRecord{isStaged: true})
 	}
-	if !found || record.referenceCount == 0 {
+	if !found || !record.hasFragments() {
 		a.released = append(a.released, Blob{ID: change.Blob})
 	}
 	return StatusOK
 }
 
-// IsBlobReleased reports whether a staged blob was aborted or has lost its last reference. No operation can name it again.
+// IsBlobReleased reports whether a blob is relocated, or is staged and was aborted or has lost its last reference.
+// No operation can need its fragments again.
 func IsBlobReleased(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
 	record := implicitBlobRecord
 	if value := reader.Get(keyBuilder{allocation}.makeBlobKey(blob)); value != nil {
 		decodeStored(value, &record)
 	}
-	return record.referenceCount == 0
+	return !record.hasFragments()
 }
 
 // ScanBlobs iterates over every referenced local blob of an allocation that is not deleted, possibly more than once.

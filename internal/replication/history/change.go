@@ -91,6 +91,16 @@ const (
 	ChangeCopyVersion
 )
 
+// The kinds that need format 5.
+const (
+	// ChangeRelocateBlob replaces Blob, which the file at Source uses, by the only staged blob of Content. It changes no file.
+	ChangeRelocateBlob ChangeKind = 90 + iota
+	// ChangeReserveCopies is ChangeReserveRange for relocations. A full or read-only allocation accepts it.
+	ChangeReserveCopies
+	// ChangeSetShortage stores IsShortOfSpace.
+	ChangeSetShortage
+)
+
 // ToEnd is the Change.Length that selects the remainder of the source.
 const ToEnd = -1
 
@@ -124,6 +134,8 @@ var changeKinds = [...]struct {
 	fields   fieldSet
 	isPrefix bool
 	addsData bool
+	// minFormat is the lowest State.Format in which the kind has an effect.
+	minFormat Format
 }{
 	ChangePut:           {name: "put", fields: fieldPath | fieldContent | fieldAttributes, addsData: true},
 	ChangeDelete:        {name: "delete", fields: fieldPath | fieldFlags},
@@ -167,6 +179,10 @@ var changeKinds = [...]struct {
 	ChangeDeleteSnapshot:    {name: "delete-snapshot", fields: fieldSnapshot},
 	ChangeMaintainSnapshots: {name: "maintain-snapshots"},
 	ChangeCopyVersion:       {name: "copy", fields: fieldPath | fieldSource | fieldAttributes | fieldFlags | fieldVersion, addsData: true},
+
+	ChangeRelocateBlob:  {name: "relocate-blob", fields: fieldSource | fieldBlob | fieldContent, minFormat: 5},
+	ChangeReserveCopies: {name: "reserve-copies", fields: fieldSpread, minFormat: 5},
+	ChangeSetShortage:   {name: "set-shortage", minFormat: 5},
 }
 
 func (k ChangeKind) isValid() bool { return int(k) < len(changeKinds) && changeKinds[k].name != "" }
@@ -249,8 +265,10 @@ type Change struct {
 	ReplaceAttributes bool
 	OnlyIfEmpty       bool
 	// IsAppend states that the result of a ChangePut or a ChangeWriteRanges starts with the content that it replaces.
-	IsAppend   bool
-	PartNumber uint32
+	IsAppend bool
+	// IsShortOfSpace is Plan.IsShortOfSpace.
+	IsShortOfSpace bool
+	PartNumber     uint32
 	// WorkLimit is in approximate bytes read and written.
 	WorkLimit uint32
 
@@ -330,6 +348,9 @@ func (h *Change) codeTaggedFields(c *codec.Codec) {
 	fields.CodeField(30, h.Settings.TotalQuotaBytes != nil, func() {
 		codec.Optional(c, &h.Settings.TotalQuotaBytes, func(value *int64, c *codec.Codec) { codec.Int(c, value) })
 	})
+	if c.HasVersion(5) {
+		fields.CodeFlag(90, &h.IsShortOfSpace)
+	}
 	fields.End()
 }
 
@@ -397,7 +418,7 @@ func (h *Change) getEncodedSize() int {
 	if h.Content.Digest.IsSet() {
 		size += digestEncodedSize
 	}
-	if h.FileID != 0 || h.IsAppend || h.RetentionVersion != nil {
+	if h.FileID != 0 || h.IsAppend || h.IsShortOfSpace || h.RetentionVersion != nil {
 		size += taggedEncodedSize
 	}
 	if h.Settings.TotalQuotaBytes != nil || h.Settings.Placement != nil {

@@ -30,6 +30,7 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 		checkSnapshotCounts(reader, keys, &state.Snapshots),
 		checkRenameCounts(reader, keys, &state.Renames),
 		checkSpreadCounts(reader, keys, &state.Spread),
+		checkCopyCounts(reader, keys, state.Relocation.CopyCount),
 		checkCount("uploads", countKeys(reader, keys.makeUploadPrefix("")), state.UploadCount),
 		checkCount("bytes of parts", references.partBytes, state.UploadBytes),
 		checkCount("records of staged blobs", references.recordedCount, references.stagedCount),
@@ -80,9 +81,9 @@ func countReferences(reader kv.Reader, allocation cluster.AllocationID, sample *
 // countSharedReferences returns sample.countRepetitions, as the blob records state it.
 func countSharedReferences(reader kv.Reader, allocation cluster.AllocationID, sample *blobSample) (sharedCount int64) {
 	for key, value := range kv.ScanPrefix(reader, kv.MakeKey(kv.SpaceBlob, allocation, 0)) {
-		if sample.hasBlob(cluster.ParseUniqueKey(key[kv.PrefixLength:])) {
-			var record blobRecord
-			decodeStored(value, &record)
+		var record blobRecord
+		decodeStored(value, &record)
+		if sample.hasBlob(cmp.Or(record.relocated.ID, cluster.ParseUniqueKey(key[kv.PrefixLength:]))) {
 			sharedCount += int64(max(record.referenceCount, 1) - 1)
 		}
 	}

@@ -30,6 +30,7 @@ type Effects struct {
 }
 
 // Affects reports whether the batch may change the answer to query, apart from Answer.Version.
+// A relocation counts only for QueryCopy, which a reader sends when it misses the fragments. So no read of a file waits for one.
 func (e *Effects) Affects(query *Query) bool {
 	if e.State.Deleted {
 		return !e.parentDeleted
@@ -46,6 +47,8 @@ func (e *Effects) Affects(query *Query) bool {
 		return e.hasKey(e.keys.makeFileKey(query.Path)) || e.affectsFallbacks(query)
 	case QueryList:
 		return e.hasPrefix(e.keys.makeFileKey(query.Path))
+	case QueryCopy:
+		return e.State.Relocation.LastVersion == e.State.Head.Version
 	case QueryLocks:
 		return e.Writes.HasMutation(e.keys.getLockBounds(query))
 	case QuerySnapshots:

@@ -23,8 +23,6 @@ const (
 func (a *applier) isLegacy() bool { return a.state.Format == 0 }
 
 // hasFormat reports whether the rules of format apply to the batch.
-//
-//nolint:unparam,nolintlint // Each rule names the format that added it.
 func (a *applier) hasFormat(format Format) bool { return a.state.Format >= format }
 
 // convertLegacyFields sets the explicit fields for which a decoded batch of format 2 has other encodings.

@@ -212,7 +212,7 @@ func (a *applier) isShared(file *File) bool {
 		}
 	}
 	for blob, ownCount := range ownCounts {
-		if loadReferenceCount(a.effects.Writes, a.keys.allocation, blob) <= ownCount {
+		if loadBlobRecord(a.effects.Writes, a.keys.allocation, blob).referenceCount <= ownCount {
 			return false
 		}
 	}

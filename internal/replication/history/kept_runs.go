@@ -124,6 +124,11 @@ func (f *runFinder) startRun(path string, version uint64, renamedPath string) (r
 	if run.Path, run.FirstVersion, run.RenamedPath = path, version, renamedPath; renamedPath != "" {
 		run.Renamed = decodeFile(reader.Get(keys.makeFileKey(renamedPath)))
 	}
+	if f.state.Relocation.CopyCount > 0 {
+		for _, file := range run.ListSuccessors() {
+			resolveCopies(reader, keys, file)
+		}
+	}
 	return run
 }
 

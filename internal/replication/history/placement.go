@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,12 +15,10 @@ type Placement uint8
 
 // The placements.
 const (
-	// PlacementDefault acts as PlacementSingle. PlacementAuto removes the ceiling of one group's capacity. It is off by default, because
-	// spread content depends on more nodes, and cannot be moved back. Set it for an allocation that outgrows its group:
-	// journal/data-allocations.md.
+	// PlacementDefault acts as PlacementAuto from cluster version 5, and below it as PlacementSingle.
 	PlacementDefault Placement = iota
 	PlacementSingle
-	// PlacementAuto spreads once the allocation is large for a member, or its group lacks space.
+	// PlacementAuto spreads once the allocation is large for a member.
 	PlacementAuto
 	PlacementSpread
 )
@@ -27,13 +26,13 @@ const (
 var placementNames = []string{PlacementSingle: "single", PlacementAuto: "auto", PlacementSpread: "spread"}
 
 // MaySpread reports whether new blobs may go to data allocations.
-func (p Placement) MaySpread() bool { return p == PlacementAuto || p == PlacementSpread }
+func (p Placement) MaySpread() bool { return p != PlacementSingle }
 
 func (p Placement) String() string {
 	if int(p) >= len(placementNames) {
 		return fmt.Sprintf("placement %d", uint8(p))
 	}
-	return placementNames[max(p, PlacementSingle)]
+	return placementNames[cmp.Or(p, PlacementAuto)]
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -49,7 +48,7 @@ func (p *Placement) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// validate refuses PlacementDefault, so an allocation with that value has never had a data allocation. p may be nil.
+// validate refuses PlacementDefault. p may be nil.
 func (p *Placement) validate() error {
 	if p != nil && (*p == PlacementDefault || *p > PlacementSpread) {
 		return fmt.Errorf("placement %d is none of auto, spread and single", uint8(*p))
@@ -68,6 +67,33 @@ type Location struct {
 func (l *Location) Code(c *codec.Codec) {
 	l.ID.Code(c)
 	codec.Uint(c, &l.Weight)
+}
+
+// MinSpreadSize is the size of the smallest blob that leaves its owner's group, which it does while that is short of space.
+// The records of a smaller one would take much of the space that it frees.
+const MinSpreadSize = 16 << 10
+
+// PlanRequest describes an owner to the controllers, which choose its locations.
+type PlanRequest struct {
+	Owner cluster.AllocationID `json:"owner"`
+	// Unless Placement may spread, the request changes nothing, and each weight of the plan is 0.
+	Placement Placement `json:"placement"`
+	// LocalBytes and RemoteBytes count the content in the owner's group and in its locations.
+	LocalBytes  int64 `json:"local_bytes,omitempty"`
+	RemoteBytes int64 `json:"remote_bytes,omitempty"`
+}
+
+// Plan answers a PlanRequest.
+type Plan struct {
+	// Locations has all data allocations of the owner that are in the catalog.
+	Locations []Location `json:"locations"`
+	// IsShortOfSpace means that new blobs from MinSpreadSize should go to Locations too.
+	IsShortOfSpace bool `json:"is_short_of_space,omitempty"`
+	// OutgoingBytes of content should leave the owner's group, or ReturningBytes should return to it.
+	OutgoingBytes  int64 `json:"outgoing_bytes,omitempty"`
+	ReturningBytes int64 `json:"returning_bytes,omitempty"`
+	// TargetBytes of content take half of the free space of the location with the highest weight.
+	TargetBytes int64 `json:"target_bytes,omitempty"`
 }
 
 // ListLocations returns the owner's data allocations.

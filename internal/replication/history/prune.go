@@ -160,10 +160,15 @@ func (a *applier) applyDeleteAllocation(change *Change) Status {
 	if change.OnlyIfEmpty && (state.FileCount > 0 || state.Snapshots.Count > 0) {
 		return StatusNotEmpty
 	}
+	placement := state.Settings.Placement
+	if a.hasFormat(5) && state.Spread.LocationCount > 0 {
+		// The placement tells the members that there may be data allocations to delete.
+		placement = cmp.Or(placement, PlacementAuto)
+	}
 	*state = State{
 		Format: state.Format, Head: state.Head, Digest: state.Digest, Time: state.Time, Deleted: true,
 		Horizon: a.version, HorizonTime: state.Time, PrunedVersion: a.findFinalPrunedVersion(), Spread: SpreadState{Owner: state.Spread.Owner},
-		Settings: Settings{Placement: state.Settings.Placement},
+		Settings: Settings{Placement: placement},
 	}
 	return StatusOK
 }

@@ -35,6 +35,9 @@ const (
 	QuerySnapshots
 )
 
+// QueryCopy sets File to one extent, of the copy that now has the content of the relocated Blob, or StatusNotFound.
+const QueryCopy QueryKind = 90
+
 // Query is a read of the replicated state.
 type Query struct {
 	Kind QueryKind
@@ -76,6 +79,7 @@ type Query struct {
 	Time      int64
 	Upload    cluster.UniqueID
 	AfterPart uint32
+	Blob      cluster.UniqueID
 
 	FirstFileID, LastFileID uint64
 	// OldestVersion is not encoded. The member's node sets it to that of the sender's Rights.
@@ -107,6 +111,9 @@ func (q *Query) Code(c *codec.Codec) {
 	codec.Int(c, &q.Time)
 	q.Upload.Code(c)
 	codec.Uint(c, &q.AfterPart)
+	if c.HasVersion(5) {
+		q.Blob.Code(c)
+	}
 	if q.Kind == QueryLocks {
 		codec.Uint(c, &q.FirstFileID)
 		codec.Uint(c, &q.LastFileID)
@@ -115,7 +122,7 @@ func (q *Query) Code(c *codec.Codec) {
 
 // Validate checks the kind, the range and the lengths.
 func (q *Query) Validate() error {
-	if q.Kind < QueryFile || q.Kind > QuerySnapshots {
+	if (q.Kind < QueryFile || q.Kind > QuerySnapshots) && q.Kind != QueryCopy {
 		return fmt.Errorf("unknown query kind %d", q.Kind)
 	}
 	if q.FirstFileID > q.LastFileID {
@@ -135,7 +142,7 @@ func (q *Query) Validate() error {
 
 // IsSinglePath reports whether the answer is small enough for every member to return it.
 func (q *Query) IsSinglePath() bool {
-	return q.Kind == QueryFile || q.Kind == QueryState || q.Kind == QueryVersionAtTime
+	return q.Kind == QueryFile || q.Kind == QueryState || q.Kind == QueryVersionAtTime || q.Kind == QueryCopy
 }
 
 // Entry is a file without its extents, or a common prefix.

@@ -50,6 +50,7 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 	kinds := []ReferenceKind{ReferencePart, ReferenceCurrent, ReferenceSuperseded}
 	prefixes := [][]byte{keys.makeEscapedPrefix(kv.SpaceUpload, tagPart, ""), keys.makeFileKey(""), keys.makeOldFilePrefix("")}
 	return func(yield func(Reference) bool) {
+		hasCopies := mayHaveCopies(reader, keys)
 		first := slices.IndexFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(start, prefix) })
 		for kind := max(first, 0); kind < len(prefixes); kind++ {
 			lower := prefixes[kind]
@@ -58,6 +59,9 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 			}
 			for key, value := range kv.ScanRange(reader, lower, kv.GetPrefixEnd(prefixes[kind])) {
 				file := decodeFile(value)
+				if hasCopies {
+					resolveCopies(reader, keys, file)
+				}
 				reference := Reference{Kind: kinds[kind], Key: key, Size: file.Size, Version: file.Version}
 				reference.Extents, reference.RemoteExtents = splitExtents(file.Extents)
 				if !yield(reference) {
@@ -76,12 +80,13 @@ func HasReference(reader kv.Reader, key []byte, blob Blob) bool {
 // LoadExtents returns all extents of the Reference with key, or nil if it does not exist.
 func LoadExtents(reader kv.Reader, key []byte) []Extent {
 	if file := decodeFile(reader.Get(key)); file != nil {
-		return file.Extents
+		return resolveCopies(reader, keyBuilder{cluster.ParseAllocationKey(key[1:])}, file).Extents
 	}
 	return nil
 }
 
 // GetSupersededExtents returns the local extents of the file that write retains as an earlier version, or nil for any other write.
+// They name a relocated blob, and not its copy.
 func GetSupersededExtents(write kv.Mutation) []Extent {
 	if write.Value == nil || kv.Space(write.Key[0]) != kv.SpaceOld || write.Key[kv.PrefixLength] != tagOldFile {
 		return nil
@@ -103,18 +108,19 @@ func splitExtents(extents []Extent) (local, remote []Extent) {
 	return local, remote
 }
 
-// IsBlobShared reports whether more than one extent refers to blob.
+// IsBlobShared reports whether more than one extent refers to blob, or to the original of which it is the copy.
 func IsBlobShared(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
-	return loadReferenceCount(reader, allocation, blob) > 1
+	record := loadBlobRecord(reader, allocation, blob)
+	if !record.original.IsZero() {
+		record = loadBlobRecord(reader, allocation, record.original)
+	}
+	return record.referenceCount > 1
 }
 
-// HasRecordedReferences reports whether a staged or shared blob is in use. An inline blob with one reference has no record.
+// HasRecordedReferences reports whether the fragments of a staged or shared blob are in use.
+// An inline blob with one reference has no record.
 func HasRecordedReferences(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
-	return loadReferenceCount(reader, allocation, blob) > 0
-}
-
-func loadReferenceCount(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) uint64 {
-	return loadBlobRecord(reader, allocation, blob).referenceCount
+	return loadBlobRecord(reader, allocation, blob).hasFragments()
 }
 
 // loadBlobRecord returns the zero value for a blob without a record.

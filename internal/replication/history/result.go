@@ -125,6 +125,8 @@ type Result struct {
 	Superseded bool
 	// PathAbsent is set with StatusConditionFailed if the condition's path has no file.
 	PathAbsent bool
+	// IsShortOfSpace asks the writer to send content from MinSpreadSize to data allocations.
+	IsShortOfSpace bool
 	// Index is that of the failed condition with StatusConditionFailed, else that of the failed change.
 	Index uint32
 	// FileCount is the number of files that were written, deleted or renamed.
@@ -164,6 +166,9 @@ func (r *Result) Code(c *codec.Codec) {
 	fields.CodeUint(2, &r.ContentVersion)
 	fields.CodeFlag(5, &r.IsRepetition)
 	fields.CodeUint(20, &r.SnapshotVersion)
+	if c.HasVersion(5) {
+		fields.CodeFlag(90, &r.IsShortOfSpace)
+	}
 	fields.End()
 	codec.Uint(c, &r.Status)
 	codeFlags(c, &r.Duplicate, &r.Superseded, &r.PathAbsent, &hasContent)

@@ -31,7 +31,7 @@ func TestUserMayChangeOnlyFilesWithinItsGrant(t *testing.T) {
 func TestEachKindOfChangeIsPermittedOrReservedForAdmins(t *testing.T) {
 	adminKinds := []ChangeKind{
 		ChangeSettings, ChangePrune, ChangeDeleteAllocation, ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner,
-		ChangeDeleteBlobs, ChangeCloseRange, ChangeMaintainSnapshots,
+		ChangeDeleteBlobs, ChangeCloseRange, ChangeMaintainSnapshots, ChangeRelocateBlob, ChangeReserveCopies, ChangeSetShortage,
 	}
 	user := Rights{IsUser: true, Author: "key"}
 	for kind := range ChangeKind(len(changeKinds) + 1) {

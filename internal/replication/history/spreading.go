@@ -139,7 +139,7 @@ func (s *SpreadChange) validate(kind ChangeKind) error {
 	if s == nil || s.Peer == (cluster.AllocationID{}) {
 		return errors.New("the other allocation's ID is zero")
 	}
-	needsRange := kind == ChangeReserveRange || kind == ChangeSealRange || kind == ChangeCloseRange
+	needsRange := kind == ChangeReserveRange || kind == ChangeReserveCopies || kind == ChangeSealRange || kind == ChangeCloseRange
 	if r := s.Range; r.Count > MaxRangeLength || r.First >= counterEnd-MaxRangeLength || (needsRange && r.Count == 0) {
 		return fmt.Errorf("range has %d counters from %d", r.Count, r.First)
 	}

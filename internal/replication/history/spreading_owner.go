@@ -146,7 +146,7 @@ func listPublishedBlobs(reader kv.Reader, keys keyBuilder, location cluster.Allo
 	lower, upper := cluster.UniqueID{Origin: counters.First}, cluster.UniqueID{Origin: counters.getLast() + 1}
 	for key, value := range kv.ScanRange(reader, keys.makeBlobKey(lower), keys.makeBlobKey(upper)) {
 		var record blobRecord
-		if decodeStored(value, &record); record.referenceCount > 0 && record.location == location {
+		if decodeStored(value, &record); record.hasFragments() && record.location == location {
 			blobs = append(blobs, cluster.ParseUniqueKey(key[kv.PrefixLength:]))
 		}
 	}

@@ -109,6 +109,7 @@ type State struct {
 	Spread                   SpreadState
 	Snapshots                SnapshotState
 	Renames                  RenameLogState
+	Relocation               RelocationState
 	// IsRecounted is set by the second correction of Usage.
 	IsRecounted bool
 	// ExtentListBytes is the space of the long extent lists of earlier versions, as bytes of content. An answer adds it to Usage.
@@ -138,6 +139,7 @@ func (s *State) Code(c *codec.Codec) {
 	fields.CodeUint(30, &s.RevokedTime)
 	if c.HasVersion(5) {
 		fields.CodeField(90, s.Renames != RenameLogState{}, func() { s.Renames.Code(c) })
+		fields.CodeField(91, s.Relocation != RelocationState{}, func() { s.Relocation.Code(c) })
 	}
 	fields.End()
 	codec.Int(c, &s.Time)

@@ -125,6 +125,9 @@ func (h *Change) validateField(field fieldSet) error {
 	case fieldPieces:
 		return validatePieces(h.Pieces)
 	case fieldBlob:
+		if h.Kind == ChangeRelocateBlob {
+			return h.validateRelocation()
+		}
 		if h.Blob.IsInline() {
 			return fmt.Errorf("blob %s is inline", h.Blob)
 		}

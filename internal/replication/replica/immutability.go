@@ -37,7 +37,8 @@ func (r *Replica) reusesBlobID(batch *history.SealedBatch) bool {
 	slices.SortFunc(ids, cluster.UniqueID.Compare)
 	for index, id := range ids {
 		isMissing := r.header.MissingFragments > 0 && IsBlobMissing(r.store, r.allocation, id)
-		if isMissing || (index > 0 && id == ids[index-1]) || r.store.Get(r.makeFragmentKey(id, 0)) != nil {
+		isRelocated := r.header.State.Relocation.CopyCount > 0 && history.IsBlobRelocated(r.store, r.allocation, id)
+		if isMissing || isRelocated || (index > 0 && id == ids[index-1]) || r.store.Get(r.makeFragmentKey(id, 0)) != nil {
 			return true
 		}
 	}

@@ -223,10 +223,10 @@ func (r *Replica) storeCertificate(certificate wire.Certificate) {
 	}
 }
 
-func (r *Replica) isLowOnSpace() bool { return r.store.GetSpaceLevel() != kv.SpaceAvailable }
+func (r *Replica) isLowOnSpace() bool { return r.getSpaceLevel() != kv.SpaceAvailable }
 
 func (r *Replica) describeSpace() (isLow, hasRecordSpace bool) {
-	level := r.store.GetSpaceLevel()
+	level := r.getSpaceLevel()
 	return level != kv.SpaceAvailable, level == kv.SpaceLow
 }
 

@@ -168,6 +168,9 @@ func (s *Store) GetSpaceLevel() kv.SpaceLevel {
 // GetCachedView implements kv.Store. Everything is cached; NewCachedView models misses.
 func (s *Store) GetCachedView() kv.Store { return s }
 
+// IsNearlyFull implements kv.Store.
+func (s *Store) IsNearlyFull() bool { return false }
+
 // SetSpaceLevel sets the result of GetSpaceLevel.
 func (s *Store) SetSpaceLevel(level kv.SpaceLevel) {
 	s.mutex.Lock()

@@ -87,8 +87,10 @@ func (m *allocationModel) recordContent(batch *history.SealedBatch, decided *his
 // listNewExtents returns what o has made current at version. It omits a path that another operation of the batch has written.
 func (m *allocationModel) listNewExtents(o *operation, version uint64) (extents []history.Extent) {
 	change, state := &o.submission.Operation.Changes[0], &m.versions[version]
-	for _, blob := range change.Content.Staged {
-		extents = append(extents, history.Extent{Blob: blob, Length: blob.Size})
+	for _, staging := range o.submission.Operation.Changes {
+		for _, blob := range staging.Content.Staged {
+			extents = append(extents, history.Extent{Blob: blob, Length: blob.Size})
+		}
 	}
 	if len(extents) > 0 && change.Kind != history.ChangeWriteRanges {
 		return extents

@@ -142,6 +142,9 @@ const (
 	markAbandonedBlobDeleted
 	markLateBlobRefused
 	markDataAllocationDeleted
+	markBlobRelocated
+	markBlobReturned
+	markReaderFollowsRelocation
 	markCount
 )
 
@@ -273,6 +276,9 @@ var markNames = [markCount]string{
 	markAbandonedBlobDeleted:      "closed range deletes an unpublished blob",
 	markLateBlobRefused:           "data allocation refuses a late blob",
 	markDataAllocationDeleted:     "data allocation follows the deletion of its owner",
+	markBlobRelocated:             "local blob is relocated to a data allocation",
+	markBlobReturned:              "remote blob is relocated to its owner's group",
+	markReaderFollowsRelocation:   "reader finds the copy of a relocated blob",
 }
 
 // Coverage counts how often schedules reached each branch of interest.

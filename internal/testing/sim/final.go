@@ -28,6 +28,7 @@ func (g *placementGroup) runFinalPhase() {
 	}
 	if owner := g.allocations[0]; len(owner.locations) > 0 {
 		owner.waitUntilCollected()
+		owner.checkReadsAcrossRelocation()
 	}
 	if g.isRouted && !g.getGroup().IsHandingOver() {
 		g.checkRoutedAvailability()

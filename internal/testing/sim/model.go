@@ -183,6 +183,7 @@ func (m *allocationModel) applyBatch(batch *history.SealedBatch) {
 		s.logf("decided: %v version %d, %.8s, results %v", m.id, batch.Version, batch.Hash, listStatuses(effects.Outcome.Results))
 	}
 	m.checkRemoteBlobs(batch, effects)
+	m.checkRelocations(batch)
 	m.checkSnapshots(batch, effects)
 	for _, blob := range effects.Named {
 		m.checkNamedBlob(blob, batch)

@@ -167,7 +167,7 @@ func (m *allocationModel) checkReadResult(
 	// An answer may have a lower version if no later batch changes it.
 	version := &m.versions[max(answer.Version, minVersion)]
 	expected := history.AnswerQuery(version.view, m.id, &version.state, query)
-	expected.Version = answer.Version
+	expected.Version, answer.File = answer.Version, m.followRelocations(version, answer.File)
 	// An earlier client gets no later field.
 	actual := codec.Encode(&answer)
 	isEarlierAnswer := isOldClient && bytes.Equal(actual, codec.EncodeVersion(expected, wire.MinVersion))

@@ -103,6 +103,7 @@ var steps = []step{
 	{weight: 25, focusedWeight: 15, needsRouters: true, run: (*placementGroup).injectGatewayFault},
 	{weight: 6, focusedWeight: 3, needsRouters: true, run: (*placementGroup).pauseOriginDuringLongHistory},
 	{weight: 60, focusedWeight: 30, isRequired: true, needsGroups: true, run: (*placementGroup).startSpreadWrite},
+	{weight: 20, focusedWeight: 10, needsGroups: true, run: (*placementGroup).startRelocations},
 	{weight: 3, needsGroups: true, run: (*placementGroup).isolateGroup},
 }
 

@@ -85,13 +85,21 @@ func (r plainRouter) Commit(write router.Write, done func(history.Result, error)
 	return r.client.submitWrite(r.client.newOperation(write.Submission.Operation.Changes...), done)
 }
 
+// switchAllocation returns a client of allocation in the same process.
+func (c *client) switchAllocation(allocation cluster.AllocationID) *client {
+	switch model := c.sim.getModel(allocation); {
+	case model == c.model:
+		return c
+	case c.router != nil:
+		return c.newRoutedClient(model)
+	default:
+		return &client{process: c.process, model: model, coordinator: coordinator.NewCoordinator(c.env, model.id, coordinator.Options{})}
+	}
+}
+
 // commitInDataAllocation is contentRouter.Commit for the operation that stores the blobs of the client's write.
 func (c *client) commitInDataAllocation(write router.Write, done func(history.Result, error)) (cancel func(error)) {
-	model := c.sim.getModel(write.Allocation)
-	data := &client{process: c.process, model: model, coordinator: coordinator.NewCoordinator(c.env, model.id, coordinator.Options{})}
-	if c.router != nil {
-		data = c.newRoutedClient(model)
-	}
+	data := c.switchAllocation(write.Allocation)
 	r := &contentRouter{client: data, template: data.newOperation(write.Submission.Operation.Changes...), afterConfirmation: func() {}}
 	r.template.evidence = newContentEvidence(c.process)
 	return r.Commit(write, done)

@@ -17,6 +17,7 @@ const (
 	DequeueBeforeDeletion       Variant = "an entry leaves the queue before its deletion is committed"
 	RelocationsShareID          Variant = "two relocations give their copies one ID"
 	RelocationWithoutComparison Variant = "a relocation does not compare the location that it replaces"
+	RelocationKeepsSource       Variant = "a relocation does not release its source"
 	AbsenceDeletes              Variant = "an owner that the catalog lacks loses its data allocations"
 	TombstoneDeletes            Variant = "a catalog tombstone deletes the data allocations"
 	OwnerOnlyInCatalog          Variant = "only the catalog names the owner of a data allocation"
@@ -38,7 +39,7 @@ func (v Variant) maySend(s *state, kind messageKind, id copyID) bool {
 	}
 	switch kind {
 	case messageReserve:
-		return id == savedCopy || owner.content == savedCopy
+		return id == savedCopy || (owner.content != noCopy && !s.isSent(messageReserve, id) && s.isSent(messageReserve, id-1))
 	case messagePut:
 		return owner.ranges[id] == rangeOpen || (v == StoreBeforeReservation && s.tentative.ranges[id] == rangeOpen)
 	case messagePublish:
@@ -57,13 +58,13 @@ func (v Variant) maySend(s *state, kind messageKind, id copyID) bool {
 }
 
 // applyToOwner evaluates a message below messagePut.
-func (v Variant) applyToOwner(o *ownerState, kind messageKind, id copyID) {
+func (v Variant) applyToOwner(o *ownerState, kind messageKind, id, source copyID) {
 	switch {
 	case o.isDeleted:
 	case kind == messageReserve && o.ranges[id] == rangeAbsent:
 		o.ranges[id] = rangeOpen
 	case kind == messagePublish:
-		v.publishCopy(o, id)
+		v.publishCopy(o, id, source)
 	case kind == messageDequeue && o.records[id] == recordQueued:
 		o.records[id] = recordReleased
 	case kind == messageCollectRange && o.ranges[id] == rangeSealed:
@@ -72,15 +73,17 @@ func (v Variant) applyToOwner(o *ownerState, kind messageKind, id copyID) {
 }
 
 // publishCopy is the put of the file for savedCopy, and a relocation for any other.
-func (v Variant) publishCopy(o *ownerState, id copyID) {
+func (v Variant) publishCopy(o *ownerState, id, source copyID) {
 	isReserved := o.ranges[id] == rangeOpen || (v == PublishAfterSeal && o.ranges[id] != rangeAbsent)
 	if !isReserved || (o.records[id] != recordAbsent && v != PublishReleasedBlob) {
 		return
 	}
 	switch {
 	case id == savedCopy && o.content == noCopy:
-	case id != savedCopy && (o.content == savedCopy || v == RelocationWithoutComparison):
-		o.records[savedCopy] = max(o.records[savedCopy], recordQueued)
+	case id != savedCopy && (o.content == source || v == RelocationWithoutComparison):
+		if v != RelocationKeepsSource {
+			o.releaseCopy(source)
+		}
 	default:
 		return
 	}
@@ -92,7 +95,7 @@ func (v Variant) publishFallback(o *ownerState) {
 	if o.isDeleted || o.content != noCopy || o.records[savedCopy] != recordAbsent {
 		return
 	}
-	o.content = localCopy
+	o.content, o.hasLocalFragments = localCopy, true
 	if v == FallbackReusesID {
 		o.records[savedCopy] = recordReferenced
 	}
@@ -100,10 +103,15 @@ func (v Variant) publishFallback(o *ownerState) {
 
 // releaseContent is the prune of the last reference.
 func (o *ownerState) releaseContent() {
-	if o.content < remoteCopyCount {
-		o.records[o.content] = recordQueued
-	}
+	o.releaseCopy(o.content)
 	o.content = noCopy
+}
+
+func (o *ownerState) releaseCopy(id copyID) {
+	if id < remoteCopyCount {
+		o.records[id] = max(o.records[id], recordQueued)
+	}
+	o.hasLocalFragments = o.hasLocalFragments && id != localCopy
 }
 
 // sealRange is an expiry or an abort.

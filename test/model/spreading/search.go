@@ -19,11 +19,16 @@ type action struct {
 	apply func(*state)
 }
 
-// Check explores all states with relocationCount relocations, from 0 to 2. An error has a shortest trace to the violation.
+// Check explores all states with relocationCount relocations, from 0 to 2. Two start from a local blob.
+// An error has a shortest trace to the violation.
 func Check(v Variant, relocationCount int) (stateCount int, err error) {
 	type step struct{ parentIndex, actionIndex int32 }
-	empty := ownerState{content: noCopy}
-	actions, states, steps := v.listActions(copyID(1+relocationCount)), []state{{committed: empty, tentative: empty}}, []step{{}}
+	initial := ownerState{content: noCopy}
+	if relocationCount == 2 {
+		// With the save, the search has 10 million states.
+		initial = ownerState{content: localCopy, hasLocalFragments: true, ranges: [remoteCopyCount]rangeState{savedCopy: rangeCollected}}
+	}
+	actions, states, steps := v.listActions(copyID(1+relocationCount)), []state{{committed: initial, tentative: initial}}, []step{{}}
 	isVisited := map[state]bool{states[0]: true}
 	next := new(state)
 	for index := 0; index < len(states); index++ {
@@ -94,12 +99,18 @@ func (v Variant) listMessageActions(kind messageKind, id copyID) []action {
 	name := fmt.Sprintf("%s %d", messageNames[kind], id)
 	send := action{"send " + name, func(s *state) {
 		if v.maySend(s, kind, id) {
-			s.sent[id] |= 1 << kind
+			if s.sent[id] |= 1 << kind; kind == messageReserve && id != savedCopy {
+				s.sources[id] = s.committed.content
+			}
 		}
 	}}
 	delivery := action{"apply " + name, func(s *state) { v.applyToCopy(&s.copies[v.getStoredID(id)], kind) }}
 	if kind < messagePut {
-		delivery = makeProposal(name, func(o *ownerState) { v.applyToOwner(o, kind, id) })
+		delivery = action{"propose " + name, func(s *state) {
+			if s.tentative == s.committed {
+				v.applyToOwner(&s.tentative, kind, id, s.sources[id])
+			}
+		}}
 	}
 	return []action{send, {delivery.name, func(s *state) {
 		if s.isSent(kind, id) {
@@ -111,8 +122,11 @@ func (v Variant) listMessageActions(kind messageKind, id copyID) []action {
 // checkState checks s, and the state that the collector alone reaches from it.
 func (v Variant) checkState(s state) error {
 	content := s.committed.content
-	if content < remoteCopyCount && !s.isStored(v.getStoredID(content)) {
+	if (content < remoteCopyCount && !s.isStored(v.getStoredID(content))) || (content == localCopy && !s.committed.hasLocalFragments) {
 		return ErrLoss
+	}
+	if s.committed.hasLocalFragments && content != localCopy {
+		return ErrLeak
 	}
 	v.runCollector(&s)
 	for id := range remoteCopyCount {

@@ -35,6 +35,7 @@ func TestEachBrokenRuleIsDetected(t *testing.T) {
 		{DequeueBeforeDeletion, 0, ErrLeak},
 		{RelocationsShareID, 2, ErrLoss},
 		{RelocationWithoutComparison, 2, ErrLeak},
+		{RelocationKeepsSource, 1, ErrLeak},
 		{AbsenceDeletes, 0, ErrLoss},
 		{TombstoneDeletes, 0, ErrLoss},
 		{OwnerOnlyInCatalog, 0, ErrLeak},

@@ -1,6 +1,7 @@
 // Package spreading is an executable model of data allocations: allocations in other groups that store blobs for an owner.
 //
-// It explores every interleaving of one save, its fallback, two relocations, the collector and the controllers. Each history is
+// It explores every interleaving of one save, its fallback, two relocations, the collector and the controllers.
+// A relocation starts from the saved copy, from the fallback, or from the copy of the other. Each history is
 // one serial state machine, which the parent directory's model justifies. A message that was sent may arrive at any later
 // time, repeatedly or never, so a crash or a pause of its sender needs no action of its own. Fragment counts are not modelled.
 package spreading
@@ -48,8 +49,10 @@ type ownerState struct {
 	ranges  [remoteCopyCount]rangeState
 	records [remoteCopyCount]recordState
 	// content is the copy that readers of the file use.
-	content   copyID
-	isDeleted bool
+	content copyID
+	// hasLocalFragments means that the members keep those of localCopy.
+	hasLocalFragments bool
+	isDeleted         bool
 }
 
 // remoteCopy is what a data allocation's committed state has for one copy.
@@ -86,6 +89,8 @@ type state struct {
 	copies               [remoteCopyCount]remoteCopy
 	isLocationDeleted    [locationCount]bool
 	catalog              catalogState
+	// sources has the copy that each relocation has read, once it has sent its reservation.
+	sources [remoteCopyCount]copyID
 	// sent has bit 1<<kind set for each message that may still arrive.
 	sent [remoteCopyCount]uint8
 }
