@@ -50,6 +50,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 |---|---|---|
 | [router](router.md) | Members name the holder of a ballot to a contender | Current |
 | [homes-and-idle-ballots](homes-and-idle-ballots.md) | A refused `Accept` is the next `Prepare`, and members say when an allocation needs a home | Current |
+| [busy-allocations](busy-allocations.md) | Waiting readers leave the recovery to a member, and a new home has a tenure | Current |
 | [forwarding](forwarding.md) | Each allocation has a home gateway | Superseded by [router.md](router.md), except for the rules on repeating a write |
 | [contention](contention.md) | Busy allocations, overload and congested homes | Superseded in part by [router.md](router.md), for declines, substitutes and duels |
 | [staging](staging.md) | Staging and confirmation are state machines | Current |

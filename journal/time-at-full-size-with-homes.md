@@ -156,7 +156,7 @@ Shares of all cores of a role, from `/proc`. Sending is system time and interrup
 | Half of a returned rack is repaired | 46 s | 10 s | |
 
 1. **Homes are now the tail.** In the healthy phase at 25,000 op/s, 18% of the saves through a home failed, against 0.8% of the direct ones, and half of all saves took that path. Most errors were unknown outcomes at the timeout.
-   The homes are gateways on the generator machines, of which some were saturated. The run cannot tell a starved home that is not replaced from [the busy allocation's bug](bugs/open-busy-allocation-does-not-recover.md). The storm of `Prepare` is gone: 0.6 for each operation with a rack down, against 4.2.
+   The homes are gateways on the generator machines, of which some were saturated. The run cannot tell a starved home that is not replaced from [the busy allocation's bug](bugs/busy-allocation-does-not-recover.md). The storm of `Prepare` is gone: 0.6 for each operation with a rack down, against 4.2.
 2. **The next run needs more generator machines, gateways on machines of their own, and errors by allocation.**
 3. A typical direct save has 1.5 rounds, because another client has often written since. That leaves it at 2.2 times its limit.
 4. The controllers use 2.6 cores while nothing changes, with 30,000 clients.

@@ -147,5 +147,5 @@ Shares of all cores of a role, from `/proc`. Sending is system time and interrup
 | Status 5 s after the controllers restart; 30,000 keys in 20 s; an idle leader at 0.3 cores | Missed: 5.9 s; 50 s; 2.3 cores for the three |
 
 1. **The mount is the largest gap at the studio's load,** and the studio's clients are mounts. Each of its operations takes twice the Go client's time, and a listing eight times.
-2. **Beyond that load, the limit is one allocation.** Its failures began while the gateways were half idle, so they are [congestion](bugs/open-busy-allocation-does-not-recover.md), and not the machines' capacity.
+2. **Beyond that load, the limit is one allocation.** Its failures began while the gateways were half idle, so they are [congestion](bugs/busy-allocation-does-not-recover.md), and not the machines' capacity.
 3. The slowest generators are those whose host withheld half of their CPU. Their echoes are as slow, so nothing in the store can remove that tail.

@@ -10,7 +10,7 @@ var _ = registerMutants([]mutant{
 		{"engine/deadline/deadline.go", "return now + Timeout - d.waitDuration", "return now + Timeout"},
 	}},
 	{"homes-have-no-rank", "internal/node/node.TestHighestHomeWinsSplitPromisesAtOnce", []edit{
-		{"node/node/holder.go", "isHeld && !isOutranked", "isHeld && (true || isOutranked)"},
+		{"node/node/holder.go", "(isEstablished || !outranks)", "(true || isEstablished)"},
 	}},
 	{"six-members-prolong-a-decision", "internal/replication/coordinator.TestSixMembersDoNotProlongTheWaitForADecision", []edit{
 		{"replication/coordinator/read.go", "return min(progressAt, FindQuorumContact(env, r.group.ID))", "return progressAt"},

@@ -31,7 +31,7 @@ var _ = registerMutants([]mutant{
 		{idleBallotFile, "len(t.chain) > 0 || len(t.undone) > 0 || ", ""},
 	}},
 	{"busy-home-is-held-briefly", pausedHomeTest, []edit{
-		{"node/node/holder.go", " || (isOtherHome && report.Home == h.home)", ""},
+		{"node/node/holder.go", "isOtherHome && report.Home == h.home", "false"},
 	}},
 	{"contenders-make-nothing-busy", "internal/testing/sim.TestThousandClientsSaveAtOnce", []edit{
 		{"node/node/holder.go", "h.writers.recordChange(now)", ""},

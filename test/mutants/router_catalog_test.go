@@ -63,7 +63,8 @@ var _ = registerMutants([]mutant{
 
 	// Homes do not duel, and an overload does not cascade.
 	{"members-hold-no-ballot", scenarioTests + "TestHomesWithDifferentMapsDoNotDuel", []edit{
-		{"node/node/holder.go", "return request.YieldsToHolder &&", "return false &&"},
+		{"node/node/holder.go", "return request.YieldsToHolder && isOtherHome", "return false && isOtherHome"},
+		{"node/node/holder.go", "return request.YieldsToHolder && request.Home", "return false && request.Home"},
 	}},
 	{"hold-ignores-rounds", "internal/node/node.TestGoClientDoesNotPreemptHolderWithinSlowRound", []edit{
 		{"node/node/holder.go", "(h.isInRound(hasTail) &&", "(false &&"},
@@ -75,15 +76,15 @@ var _ = registerMutants([]mutant{
 		{routerChoiceFile, "hint != nil && hint.wasSuspected", "false && hint.wasSuspected"},
 	}},
 	{"delay-has-an-absolute-limit", scenarioTests + "TestOverloadOfAllGatewaysMovesFewBallots", []edit{
-		{routerChoiceFile, "r.getDelay(chosen.home) < starvedFactor*r.getDelay(next)", "false"},
+		{routerChoiceFile, "delay < starvedFactor*nextDelay", "delay+nextDelay < 0"},
 	}},
 	{"delay-is-compared-with-all-homes", scenarioTests + "TestOverloadOfHalfTheGatewaysDoesNotCascade", []edit{
-		{routerChoiceFile, "return r.avoidStarvedHome(chosen, home)", `
-			if moved := r.avoidStarvedHome(chosen, home); moved != chosen {
+		{routerChoiceFile, "return r.avoidStarvedHome(chosen, home, now)", `
+			if moved := r.avoidStarvedHome(chosen, home, now); moved != chosen {
 				return moved
 			}`},
 	}},
 	{"any-delay-moves-writes", scenarioTests + "TestSmallDelaysMoveFewBallots", []edit{
-		{routerChoiceFile, "r.getDelay(first) < minStarvedDelay", "r.getDelay(first) == 0"},
+		{routerChoiceFile, "delay < minStarvedDelay", "delay == 0"},
 	}},
 })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -38,13 +39,37 @@ func (w *routedWrite) chooseRoute(now time.Duration) route {
 	return chosen
 }
 
-// endFallback follows an attempt at home that has yielded to holder. The members hear from that
-// holder, so it has a quorum whatever it reported earlier, and the local coordinator would only yield again.
-func (w *routedWrite) endFallback(home, holder wire.Home) {
-	if holder.IsZero() || home != w.router.config.Self {
+// needsQuorumContact reports whether the next attempt would be that of one among the many Go clients of a busy allocation.
+func (w *routedWrite) needsQuorumContact(now time.Duration) bool {
+	hint := w.entry.getHolder(now)
+	return w.quorumFailureCount == maxQuorumFailures-1 && w.router.isGoClient() && hint != nil && hint.isBusy
+}
+
+// awaitQuorumContact delays that attempt, which two homes have failed by failedAt, until this process reaches a write quorum.
+// If that takes long, the members were down for everyone, and the write starts again at its home.
+func (w *routedWrite) awaitQuorumContact(failedAt time.Duration) {
+	now := w.router.getElapsed()
+	hasContact := w.findQuorumContact() > max(failedAt-coordinator.ContactDelay, 0)
+	if !hasContact && now < w.Deadline && w.cancelCause == nil {
+		w.resumeAfter(checkInterval, func() { w.awaitQuorumContact(failedAt) })
 		return
 	}
-	w.hasYielded, w.quorumFailureCount = true, min(w.quorumFailureCount, 1)
+	if now-failedAt >= coordinator.ContactDelay {
+		w.quorumFailureCount, w.failedHome = 0, wire.Home{}
+	}
+	w.retryWrite(now)
+}
+
+// endFallback follows any attempt at home that has yielded to holder. The members hear from that
+// holder, so it has a quorum whatever it reported earlier, and the local coordinator would only yield again.
+func (w *routedWrite) endFallback(home, holder wire.Home) {
+	if holder.IsZero() {
+		return
+	}
+	w.hasYielded, w.quorumFailureCount = w.hasYielded || home == w.router.config.Self, min(w.quorumFailureCount, 1)
+	if holder == w.Submission.Displaced {
+		w.protectedHome = holder
+	}
 	if holder == w.failedHome {
 		w.failedHome = wire.Home{}
 	}
@@ -71,19 +96,29 @@ func (w *routedWrite) findUsableHome(hint *holderHint, now time.Duration, prefer
 		if first.IsZero() {
 			first, chosen.home = home, home
 		}
-		if r.getDelay(first) < minStarvedDelay {
+		// Members that name a holder in spite of a displacement are protecting its tenure.
+		if delay, isRecent := r.getDelay(first, now); delay < minStarvedDelay || !isRecent || first == w.protectedHome {
 			break
 		}
 		if home != first {
-			return r.avoidStarvedHome(chosen, home)
+			return r.avoidStarvedHome(chosen, home, now)
 		}
 	}
 	return chosen
 }
 
 // avoidStarvedHome returns chosen, unless its home is far more delayed than next.
-func (r *Router) avoidStarvedHome(chosen route, next wire.Home) route {
-	if next.Gateway == 0 || r.getDelay(chosen.home) < starvedFactor*r.getDelay(next) {
+// Only a probe finds that out, because each of thousands of origins would otherwise move the ballot once.
+func (r *Router) avoidStarvedHome(chosen route, next wire.Home, now time.Duration) route {
+	if next.Gateway == 0 {
+		return chosen
+	}
+	delay, _ := r.getDelay(chosen.home, now)
+	nextDelay, isRecent := r.getDelay(next, now)
+	if !isRecent {
+		r.probeHome(next)
+	}
+	if !isRecent || delay < starvedFactor*nextDelay {
 		return chosen
 	}
 	if chosen.home != r.config.Self {
@@ -99,7 +134,8 @@ func (r *Router) rankHomes(allocation cluster.AllocationID, hint *holderHint, no
 			return
 		}
 		// Gateways that cannot reach each other would displace each other forever. A member is a home that all of them reach.
-		isPartitioned := hint != nil && hint.wasSuspected && r.getPeer(hint.home).isHung(now)
+		// The clients of a busy allocation would overload that member, so they first try a displacement by the next gateway.
+		isPartitioned := hint != nil && hint.wasSuspected && r.getPeer(hint.home).isHung(now) && (!hint.isBusy || !r.isGoClient())
 		isPartitioned = isPartitioned || prefersMembers
 		if !isPartitioned {
 			for gateway := range rankGateways(r.config.ListGateways(), r.config.Self.Gateway, allocation) {

@@ -40,6 +40,7 @@ func TestSlowWriteOfAResponsiveHomeIsNotBypassed(t *testing.T) {
 	b.gateways[0] = fakeGateway{writeLatency: 3 * time.Second, probeLatency: 10 * time.Millisecond}
 	b.requireCommit()
 	b.requireRequestCounts(1, 0, 0)
+	require.Less(t, b.gateways[0].probeCount, 25, "the probes back off")
 }
 
 func TestOverloadedHomeIsBypassedOnlyOnce(t *testing.T) {
@@ -150,14 +151,38 @@ func TestOnlyTheLastAttemptWaitsForSilentMembers(t *testing.T) {
 func TestStarvedHomeIsDisplacedAndRegainsItsWrites(t *testing.T) {
 	b := newTestbed(t)
 	b.gateways[0].delay = minStarvedDelay
-	b.requireCommit()
-	b.clock.Advance(checkInterval)
+	// The second write probes the next home.
+	for range 2 {
+		b.requireCommit()
+		b.clock.Advance(checkInterval)
+	}
 	b.gateways[0].delay = 0
 	b.requireCommit()
 	require.Equal(t, b.getHome(0), b.getRequest(1, 0).Displaced)
 	b.clock.Advance(checkInterval)
 	b.requireCommit()
-	b.requireRequestCounts(2, 1, 0)
+	b.requireRequestCounts(3, 1, 0)
+}
+
+func TestOutdatedDelayDisplacesNoHome(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].delay = minStarvedDelay
+	for range 5 {
+		b.requireCommit()
+		b.clock.Advance(delayLifetime)
+	}
+	b.requireRequestCounts(5, 0, 0)
+}
+
+func TestWriteReturnsToAStarvedHomeThatMembersProtect(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].delay = minStarvedDelay
+	b.gateways[1].replies = slices.Repeat([]wire.WriteReply{makeRedirection(b.getHome(0))}, 1000)
+	for range 3 {
+		b.requireCommit()
+		b.clock.Advance(checkInterval)
+	}
+	b.requireRequestCounts(3, 1, 0)
 }
 
 // In release 0.1.0, each home that shed its writes made the next one slow, until none was left.
@@ -168,8 +193,8 @@ func TestDelayThatTheNextHomeSharesMovesNothing(t *testing.T) {
 		b.requireCommit()
 		b.clock.Advance(checkInterval)
 	}
-	// One write finds out the second gateway's delay. The idle third one is never a candidate.
-	b.requireRequestCounts(99, 1, 0)
+	// The idle third gateway is never a candidate.
+	b.requireRequestCounts(100, 0, 0)
 }
 
 // lateClock fires each timer late by the next element of latenesses, and then on time.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -12,6 +13,10 @@ const (
 	// A cause that both share moves nothing, and a write never moves further than to the next home.
 	minStarvedDelay = 3 * time.Millisecond
 	starvedFactor   = 4
+	// queueDivisor converts the queueing delay of a gateway with many clients, whose timers may well be punctual.
+	queueDivisor = 8
+	// delayLifetime is the age up to which a report is evidence for that.
+	delayLifetime = 3 * time.Second
 	// delayTickCount is the number of ticks that the moving average spans.
 	delayTickCount = 32
 )
@@ -60,11 +65,17 @@ func (r *Router) recordActivity(now time.Duration) {
 	}
 }
 
-func (r *Router) getDelay(home wire.Home) time.Duration {
+// getDelay returns the last report of home.
+func (r *Router) getDelay(home wire.Home, now time.Duration) (delay time.Duration, isRecent bool) {
 	if home == r.config.Self {
-		return r.delay.getDelay()
+		return r.delay.getDelay(), true
 	}
-	return time.Duration(r.getPeer(home).delay.Load())
+	reporter := r.getPeer(home)
+	delay = time.Duration(reporter.delay.Load())
+	if home.Gateway != 0 {
+		delay = max(delay, r.config.GatewayLoad.GetRankedReport([]cluster.GatewayID{home.Gateway}, 1, now).Delay/queueDivisor)
+	}
+	return delay, int64(now) < reporter.delayExpiresAt.Load()
 }
 
 // GetSchedulingDelay returns the value that this gateway reports to origins.

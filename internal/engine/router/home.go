@@ -67,12 +67,18 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 		Displaced: request.Displaced, FailsWithoutQuorum: request.FailsWithoutQuorum, YieldsIfBusy: request.YieldsIfBusy,
 	}
 	submission.InitStartTime(r.findStartTime(request))
+	if r.getElapsed()-request.SentBefore.Elapsed > maxProbeLatency {
+		// The origin's evidence against another home is outdated, and this one may be the slow one.
+		submission.Displaced, submission.YieldsIfBusy = wire.Home{}, true
+	}
 	target := r.coordinators.getEntry(allocation)
 	sendReply := func(ended wire.Attempt) {
 		answer := &wire.WriteReply{Attempt: ended, HomeState: r.getHomeState(), KnownVersion: target.GetKnownVersion()}
 		if ended.Err == nil {
-			answer.IsCongested, answer.IsBusy = target.GetPendingBytes() >= congestedBytes, target.IsBusy()
-			answer.GroupLoad = new(r.env.GetGroupLoad(r.env.Directory.GetGroup(allocation.Group)).Encode())
+			// If the writes wait for loaded members, staging would only triple their requests.
+			load := r.env.GetGroupLoad(r.env.Directory.GetGroup(allocation.Group))
+			answer.IsCongested = target.GetPendingBytes() >= congestedBytes && load.Delay == 0
+			answer.IsBusy, answer.GroupLoad = target.IsBusy(), new(load.Encode())
 		}
 		reply(answer)
 	}

@@ -15,6 +15,9 @@ const (
 	minSilentChecks = 3
 	// firstSilentChecks applies to a new connection, whose first reply waits for a TLS handshake and a key lookup.
 	firstSilentChecks = 16
+	// After each reply, a waiting write omits a quarter of the checks that it has made so far, up to maxQuietChecks.
+	// Otherwise the probes of thousands of writes would saturate a home that is merely slow.
+	maxQuietChecks = 16
 	// maxProbeLatency separates an overloaded home, which raises the timeout and keeps its ballots, from one that hangs.
 	maxProbeLatency = 500 * time.Millisecond
 	// latencyHalfLife is the rate at which the timeout falls again after an overload.
@@ -29,8 +32,8 @@ type peer struct {
 	// hungAt is 0 while the home is not suspected. From that elapsed time, an overload no longer explains its silence.
 	hungAt atomic.Int64
 	// delay is the scheduling delay that the home last reported.
-	delay atomic.Int64
-	clock homeClock
+	delay, delayExpiresAt atomic.Int64
+	clock                 homeClock
 
 	mutex       sync.Mutex
 	isProbing   bool
@@ -56,7 +59,8 @@ func (p *peer) isHung(now time.Duration) bool {
 // markSuspected keeps an earlier suspicion.
 func (p *peer) markSuspected(hungAt time.Duration) { p.hungAt.CompareAndSwap(0, int64(max(hungAt, 1))) }
 
-func (p *peer) recordReply(state wire.HomeState) {
+func (p *peer) recordReply(state wire.HomeState, now time.Duration) {
+	p.delayExpiresAt.Store(int64(now + delayLifetime))
 	p.replyCount.Add(1)
 	p.delay.Store(int64(state.Delay))
 	p.hungAt.Store(0)
@@ -73,7 +77,7 @@ func (r *Router) probeHome(home wire.Home) {
 		target.endProbe(sentAt.elapsed, r.getElapsed(), err == nil)
 		if err == nil {
 			target.clock.addReading(reply.Clock, sentAt, r.readLocalTime())
-			target.recordReply(*reply)
+			target.recordReply(*reply, r.getElapsed())
 		}
 	})
 }

@@ -27,7 +27,9 @@ type remoteAttempt struct {
 	// not read from the clock, so a pause of this process is not blamed on the home.
 	replyCount       uint64
 	silentCheckCount int
-	isEnded          bool
+	// No probe is due until checkCount exceeds quietUntil.
+	checkCount, quietUntil int
+	isEnded                bool
 }
 
 func (w *routedWrite) forwardWrite(home wire.Home) {
@@ -68,7 +70,11 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 }
 
 // getCheckInterval spaces the probes, and so lengthens the silence limit, by the reported load.
+// Only minSilentChecks get that allowance, which covers the round trips of a handshake too.
 func (a *remoteAttempt) getCheckInterval(now time.Duration) time.Duration {
+	if a.silentCheckCount >= minSilentChecks {
+		return checkInterval
+	}
 	return checkInterval + min(a.write.router.getAllowance(a.home, a.write.Allocation, now), maxProbeLatency)
 }
 
@@ -80,7 +86,7 @@ func (a *remoteAttempt) receiveReply(err error) {
 	case err == nil:
 		ended = a.reply.Attempt
 		a.peer.clock.addReading(a.reply.Clock, a.sentAt, w.router.readLocalTime())
-		a.peer.recordReply(a.reply.HomeState)
+		a.peer.recordReply(a.reply.HomeState, w.router.getElapsed())
 		w.entry.ObserveVersion(a.reply.KnownVersion)
 		if ended.Err == nil {
 			w.entry.recordWriters(wire.HomeReport{IsBusy: a.reply.IsBusy, Home: a.home}, w.router.getElapsed())
@@ -105,9 +111,11 @@ func (a *remoteAttempt) checkHome() {
 		return
 	}
 	r := a.write.router
-	if current := a.peer.replyCount.Load(); current != a.replyCount {
-		a.replyCount, a.silentCheckCount = current, 0
-	} else {
+	a.checkCount++
+	switch current := a.peer.replyCount.Load(); {
+	case current != a.replyCount:
+		a.replyCount, a.silentCheckCount, a.quietUntil = current, 0, a.checkCount+min(a.checkCount/4, maxQuietChecks)
+	case a.checkCount > a.quietUntil:
 		r.probeHome(a.home)
 		a.silentCheckCount++
 	}

@@ -37,7 +37,8 @@ type fakeGateway struct {
 	// lacksQuorum makes each write fail at the timeout that a coordinator would have.
 	lacksQuorum bool
 
-	requests []*wire.WriteRequest
+	requests   []*wire.WriteRequest
+	probeCount int
 }
 
 // testbed is a router in virtual time, whose fake gateways are listed in the allocation's rendezvous order.
@@ -98,6 +99,8 @@ func (b *testbed) Call(id cluster.GatewayID, class wire.TrafficClass, request wi
 		decoded, err := wire.DecodeRequest(wire.KindWrite, codec.Encode(request), wire.MaxVersion)
 		require.NoError(b.t, err)
 		latency, answer = gateway.answerWrite(decoded.(*wire.WriteRequest))
+	} else {
+		gateway.probeCount++
 	}
 	b.clock.AfterFunc(latency, func() { done(errors.Join(callError, codec.Decode(codec.Encode(answer), reply))) })
 }

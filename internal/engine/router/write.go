@@ -24,6 +24,8 @@ const (
 	maxRepeatCount = 64
 	// maxYieldingAttempts allows for a refusal by the members, and for one by a home that has to date the write.
 	maxYieldingAttempts = 3
+	// maxDetourDelay bounds the backoff of a write that homes keep passing on.
+	maxDetourDelay = 250 * time.Millisecond
 	// maxTimeoutRestarts bounds the attempts whose confirmation restarts the timeout.
 	maxTimeoutRestarts = 8
 	// Each of the first maxContendedAttempts restarts the timeout if a quorum has answered it, and it took at least minSlowAttempt.
@@ -77,6 +79,8 @@ type routedWrite struct {
 	// failedHome is the last one that found no quorum, and quorumFailure its error, which names the nodes.
 	failedHome    wire.Home
 	quorumFailure error
+	// protectedHome is the last one that the write has failed to displace.
+	protectedHome wire.Home
 	// firstBypassAt is 0 until a home has not answered.
 	firstBypassAt time.Duration
 	// hasYielded means that the members have named another holder to this process's own coordinator.
@@ -164,8 +168,12 @@ func (w *routedWrite) watchSlowAttempt(home wire.Home, now time.Duration) {
 	}
 	if duration >= idlePeriod {
 		// Its pings keep the contact current for extendDeadline.
-		coordinator.FindQuorumContact(w.router.env, w.Allocation.Group)
+		w.findQuorumContact()
 	}
+}
+
+func (w *routedWrite) findQuorumContact() time.Duration {
+	return coordinator.FindQuorumContact(w.router.env, w.Allocation.Group)
 }
 
 func (w *routedWrite) startAttempt() {
@@ -225,7 +233,11 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	case isQuorumFailure(err) && w.mayTryAnotherCoordinator(home):
 		w.quorumFailureCount++
 		w.failedHome, w.quorumFailure = home, err
-		w.retryWrite(now)
+		if w.needsQuorumContact(now) {
+			w.awaitQuorumContact(now)
+		} else {
+			w.retryWrite(now)
+		}
 	default:
 		w.failWrite(err)
 	}
@@ -314,7 +326,7 @@ func (w *routedWrite) retryAfterDetour(now time.Duration) {
 	if w.attemptCount == 1 {
 		w.retryWrite(now)
 	} else {
-		w.retryAfterDelay(now, 2*checkInterval)
+		w.retryAfterDelay(now, min(time.Duration(w.attemptCount)*checkInterval, maxDetourDelay))
 	}
 }
 
@@ -324,8 +336,11 @@ func (w *routedWrite) retryAfterDelay(now, maxDelay time.Duration) {
 		w.retryWrite(now)
 		return
 	}
-	resume := func() { w.retryWrite(w.router.getElapsed()) }
-	delay := time.Duration(w.router.env.Random() % uint64(maxDelay))
+	w.resumeAfter(time.Duration(w.router.env.Random()%uint64(maxDelay)), func() { w.retryWrite(w.router.getElapsed()) })
+}
+
+// resumeAfter calls resume early if the write is canceled.
+func (w *routedWrite) resumeAfter(delay time.Duration, resume func()) {
 	timer := w.router.env.Clock.AfterFunc(delay, func() { w.events.Run(resume) })
 	w.interruptStep = func() {
 		if timer.Stop() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/node/inventory"
+	"github.com/picoleta/ostraka/internal/node/recovery"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
 
@@ -22,7 +23,8 @@ type cacheEntry struct {
 	isRewriting atomic.Bool
 
 	// readers is held, for reading, by the reads that have released mutex. See waitForReaders.
-	readers sync.RWMutex
+	readers     sync.RWMutex
+	awaitedTail recovery.AwaitedTail
 
 	mutex     sync.Mutex
 	isEvicted bool
@@ -32,7 +34,7 @@ type cacheEntry struct {
 	// summary is the last one that the repairer has observed.
 	summary inventory.Summary
 	holder  ballotHolder
-	// parkedReads is in order of deadline.
+	// parkedReads is in order of arrival.
 	parkedReads    []pendingRead
 	isTimerPending bool
 	// changedAt is an elapsed time after which the replica has acknowledged nothing.

@@ -37,6 +37,8 @@ const (
 type ballotHolder struct {
 	// displaced is the home that the holder's Prepare has displaced.
 	home, displaced wire.Home
+	// isChallenger means that the holder's Prepare lacked wire.Prepare.YieldsIfBusy.
+	isChallenger bool
 	// hasSentAccept is false from a promise until its first Accept.
 	hasSentAccept bool
 	// lacksLastBatch means that the member has refused the last Accept, so its tail does not show the round.
@@ -49,6 +51,7 @@ type ballotHolder struct {
 	// peakSilence is the longest recent silence of a holder within a round, as of peakAt.
 	peakSilence, peakAt time.Duration
 	writers             writerMeter
+	tenure              tenure
 	// heardAt is an elapsed time.
 	heardAt atomic.Int64
 	// unansweredCount requests of the holder wait for this member's disk, so its silence is not its own.
@@ -77,16 +80,46 @@ func (h *ballotHolder) recordTakeover(now time.Duration) {
 // shouldRefuse reports whether the member names the holder to the sender of request, instead of promising.
 // Among homes that are still preparing, the highest in rank gets every promise. Otherwise each could hold four members against the others.
 func (h *ballotHolder) shouldRefuse(request *wire.Prepare, hasTail bool, now time.Duration) bool {
+	report := h.getReport(now)
+	// The Go clients of a busy allocation are too many to compete for its ballot.
+	if report.IsBusy && request.Home.IsZero() && (request.YieldsIfBusy || (request.YieldsToHolder && h.isHomeRecent(now))) {
+		return true
+	}
+	outranks := h.isOutrankedBy(request, report.IsBusy)
+	if report.IsBusy && h.tenure.isProtected(h.getSilence(now), now) && !h.home.IsZero() {
+		// The holder may be the loser of split promises. It then prepares again, and the rank decides at every member.
+		return request.YieldsToHolder && request.Home != h.home && (h.hasSentAccept || !outranks)
+	}
 	isOtherHome := !h.home.IsZero() && h.home != request.Home && h.home != request.Displaced
 	roundHold := h.getRoundHold(request, now)
 	isHeld := h.isActive(now) || (h.isInRound(hasTail) && h.getSilence(now) < roundHold)
 	// A holder that only renews its ballot is no contender. If the members that have its Prepare treated it as one, both homes would lose.
 	isEstablished := h.hasSentAccept || (h.acceptedAt != 0 && now-h.acceptedAt < roundHold)
-	isOutranked := !isEstablished && request.Home.Outranks(h.home) && request.Home != h.displaced
-	if report := h.getReport(now); request.YieldsIfBusy && report.IsBusy && (request.Home.IsZero() || (isOtherHome && report.Home == h.home)) {
+	if request.YieldsIfBusy && isOtherHome && report.Home == h.home {
 		return true
 	}
-	return request.YieldsToHolder && isOtherHome && isHeld && !isOutranked
+	return request.YieldsToHolder && isOtherHome && isHeld && (isEstablished || !outranks)
+}
+
+// isOutrankedBy orders contenders. In a busy allocation, gateways come first, because the members already serve its reads.
+// Next comes a contender whose origins have found a fault, so that a slow home does not regain the ballot from its successor.
+func (h *ballotHolder) isOutrankedBy(request *wire.Prepare, isBusy bool) bool {
+	isGateway, isChallenger := request.Home.Gateway != 0, !request.YieldsIfBusy
+	switch {
+	case request.Home == h.displaced, request.Home.IsZero():
+		return false
+	case isBusy && isGateway != (h.home.Gateway != 0):
+		return isGateway
+	case isBusy && isChallenger != h.isChallenger:
+		return isChallenger
+	default:
+		return request.Home.Outranks(h.home)
+	}
+}
+
+// isHomeRecent reports whether a home is at work, to which a Go client can forward, or which a member can displace for it.
+func (h *ballotHolder) isHomeRecent(now time.Duration) bool {
+	return !h.home.IsZero() && h.getSilence(now) < busyHoldPeriod
 }
 
 // getReport names only a home that has used its ballot recently.
@@ -97,9 +130,11 @@ func (h *ballotHolder) getReport(now time.Duration) (report wire.HomeReport) {
 	return report
 }
 
-// recordContender counts a Prepare that arrives before the holder's first Accept. Writers that preempt each other write nothing.
+// recordContender counts a Prepare that arrives before the holder's first Accept, or during its silence in a busy allocation.
+// Writers that preempt each other write nothing.
 func (h *ballotHolder) recordContender(request *wire.Prepare, promised cluster.Ballot, now time.Duration) {
-	if !h.hasSentAccept && h.isActive(now) && request.YieldsToHolder && request.Ballot.Coordinator != promised.Coordinator {
+	isContended := (!h.hasSentAccept && h.isActive(now)) || (h.writers.isBusy(now) && !request.YieldsIfBusy)
+	if isContended && request.YieldsToHolder && request.Ballot.Coordinator != promised.Coordinator {
 		h.writers.recordChange(now)
 	}
 }
@@ -128,23 +163,34 @@ func (h *ballotHolder) getRoundHold(request *wire.Prepare, now time.Duration) ti
 // recordPromise does not extend an active hold. Otherwise two homes that each have five promises could keep them forever.
 func (h *ballotHolder) recordPromise(request *wire.Prepare, now time.Duration) {
 	home := request.Home
+	if h.outlastsBallot(home, now) {
+		return
+	}
 	if home != h.home && !home.IsZero() && !h.home.IsZero() {
 		h.recordTakeover(now)
+		h.tenure.recordTakeover(now)
 	}
 	if home != h.home {
 		h.acceptedAt = 0
 	}
-	h.hasSentAccept, h.displaced = false, request.Displaced
+	h.hasSentAccept, h.displaced, h.isChallenger = false, request.Displaced, !request.YieldsIfBusy
 	if home != h.home || home.IsZero() || !h.isActive(now) {
 		h.home = home
 		h.heardAt.Store(int64(now))
 	}
 }
 
+// outlastsBallot reports whether the holder stays the home during a ballot of coordinator. A recovery must not start an election.
+func (h *ballotHolder) outlastsBallot(coordinator wire.Home, now time.Duration) bool {
+	return coordinator.IsZero() && h.writers.isBusy(now) && h.isHomeRecent(now)
+}
+
 // beginAccept holds the ballot until holdPeriod after endAccept.
 func (h *ballotHolder) beginAccept(home wire.Home, hadTail, isStored bool, now time.Duration) {
 	if home != h.home {
-		h.displaced = wire.Home{}
+		if h.displaced = (wire.Home{}); !home.IsZero() && !h.home.IsZero() {
+			h.tenure.recordTakeover(now)
+		}
 	} else if silence := h.getSilence(now); h.isInRound(hadTail) && h.unansweredCount.Load() == 0 && silence > h.getPeakSilence(now) {
 		h.peakSilence, h.peakAt = min(silence, maxRoundHold), now
 	}

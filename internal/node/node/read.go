@@ -7,14 +7,10 @@ import (
 	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
-
-// maxParkedReads applies to one replica. Further reads are answered at once.
-const maxParkedReads = 4096
 
 // pendingRead has the reply of BeginRead, and waits for a commit or for the disk.
 type pendingRead struct {
@@ -27,12 +23,6 @@ type pendingRead struct {
 	arrivedAt time.Duration
 	// deadline ends the wait for a commit.
 	deadline time.Duration
-}
-
-func (n *Node) finishParkedRead(entry *cacheEntry, read pendingRead) {
-	if n.finishRead(entry, read, inlineAttempt) {
-		read.responder.Reply(read.reply)
-	}
 }
 
 // finishRead completes the reply from the locked replica. If it returns false, a worker does that and sends it.
@@ -114,15 +104,13 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		n.commitWithoutWait(entry, *request.Decided)
 	}
 	reply := entry.replica.BeginRead(request)
-	reply.RunID, reply.Writers = n.runID, entry.holder.getReport(n.env.Clock.GetElapsed())
+	reply.RunID, reply.Writers, reply.IsCrowded = n.runID, entry.holder.getReport(n.env.Clock.GetElapsed()), entry.isCrowded()
 	read := pendingRead{request: request, reply: reply, responder: responder, slot: entry.replica.GetHeader().Slot}
 	if request.WithLog {
 		read.arrivedAt = n.env.Clock.GetElapsed()
 	}
 	if reply.Status == wire.StatusOK && request.GetAwaitedVersion(reply) > reply.Committed && len(entry.parkedReads) < maxParkedReads {
-		read.deadline = n.env.Clock.GetElapsed() + coordinator.ParkTimeout
-		entry.parkedReads = append(entry.parkedReads, read)
-		n.scheduleParkTimeout(entry)
+		n.parkRead(entry, read)
 		n.unlockReplica(entry)
 		return wire.StatusOK
 	}
@@ -136,34 +124,6 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		responder.Reply(reply)
 	}
 	return wire.StatusOK
-}
-
-// scheduleParkTimeout keeps one timer for all of the entry's parked reads.
-func (n *Node) scheduleParkTimeout(entry *cacheEntry) {
-	if entry.isTimerPending || len(entry.parkedReads) == 0 {
-		return
-	}
-	entry.isTimerPending = true
-	n.env.Clock.AfterFunc(entry.parkedReads[0].deadline-n.env.Clock.GetElapsed(), func() {
-		// An entry that was evicted meanwhile has no parked read, so nothing happens to it.
-		entry.mutex.Lock()
-		entry.isTimerPending = false
-		n.answerParkedReads(entry)
-		n.scheduleParkTimeout(entry)
-		n.unlockReplica(entry)
-	})
-}
-
-// answerParkedReads answers those whose version is committed or whose deadline has passed.
-func (n *Node) answerParkedReads(entry *cacheEntry) {
-	committed, now := entry.replica.GetCommitted().Version, n.env.Clock.GetElapsed()
-	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read pendingRead) bool {
-		isDue := read.request.GetAwaitedVersion(read.reply) <= committed || read.deadline <= now
-		if isDue {
-			n.finishParkedRead(entry, read)
-		}
-		return isDue
-	})
 }
 
 func (n *Node) serveInspect(request *wire.Inspect, responder Responder, a attempt) wire.Status {

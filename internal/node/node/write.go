@@ -72,12 +72,12 @@ func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attemp
 }
 
 func (n *Node) handlePrepare(entry *cacheEntry, request *wire.Prepare, now time.Duration) *wire.PrepareReply {
+	entry.holder.recordContender(request, entry.replica.GetHeader().Promised, now)
 	if entry.holder.shouldRefuse(request, entry.hasTail(), now) {
 		reply := entry.replica.RefusePrepare(entry.holder.home)
 		reply.IsBusy = entry.holder.writers.isBusy(now)
 		return reply
 	}
-	entry.holder.recordContender(request, entry.replica.GetHeader().Promised, now)
 	reply := entry.replica.Prepare(request)
 	reply.OfferedFormat = entry.replica.GetOfferedFormat(n.catalog.GetClusterVersion())
 	reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
@@ -121,7 +121,7 @@ func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt)
 		} else if reply.NeedsMember {
 			n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot, request.Ballot)
 		}
-		isFromHolder := reply.Promised == request.Ballot
+		isFromHolder := reply.Promised == request.Ballot && !entry.holder.outlastsBallot(request.Home, now)
 		if isFromHolder {
 			entry.holder.beginAccept(request.Home, hadTail, reply.Status == wire.StatusOK, now)
 		}

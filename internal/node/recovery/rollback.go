@@ -72,9 +72,12 @@ func (r *Recoverer) getRollbackDelay(allocation cluster.AllocationID) (delay tim
 		deadline += r.getTransferAllowance(&entry)
 	}
 	deadline += r.Environment.GetGroupLoad(group).GetAllowance()
-	// The order of the members rotates with the coordinator, to spread the recoveries and to pass over a member whose own have failed.
-	rank := (entry.Coordinator + uint64(slot)) % cluster.MemberCount
-	return deadline + time.Duration(rank)*staggerInterval - r.Environment.Clock.GetElapsed(), true
+	return deadline + getStagger(&entry, slot) - r.Environment.Clock.GetElapsed(), true
+}
+
+// getStagger rotates the members' order with the coordinator, to spread the recoveries and to pass over a member whose own have failed.
+func getStagger(entry *inventory.Entry, slot cluster.Slot) time.Duration {
+	return time.Duration((entry.Coordinator+uint64(slot))%cluster.MemberCount) * staggerInterval
 }
 
 // getTransferAllowance keeps the members from preempting a recovery that is still transferring a large tail.

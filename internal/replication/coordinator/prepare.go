@@ -36,6 +36,8 @@ type preparation struct {
 	holder             wire.Home
 	isBusy             bool
 	startedAt, retryAt time.Duration
+	// displaced is that of the last Prepare.
+	displaced wire.Home
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
 	// reportWait is nil until shouldAwaitReports waits.
@@ -137,7 +139,7 @@ func (c *Coordinator) yieldToHolder(p *preparation) {
 		c.reportWriters(wire.HomeReport{IsBusy: true, Home: holder})
 	}
 	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
-		if !s.yieldsToHolder() || (s.Displaced == holder && !holder.IsZero()) {
+		if !s.yieldsToHolder() || (s.Displaced == holder && p.displaced != holder && !holder.IsZero()) {
 			return false
 		}
 		s.Holder = holder
@@ -227,6 +229,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 	slots &^= p.withheld
 	p.pending |= slots
 	request := c.makePrepare(t.ballot)
+	p.displaced = request.Displaced
 	for slot := range slots.All() {
 		sentAt, reply := c.now, new(wire.PrepareReply)
 		c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {

@@ -139,6 +139,8 @@ type quorumRead struct {
 	phase    readPhase
 	// asked members are not asked again until the phase changes or the timer fires. pending members owe a reply to this phase.
 	asked, pending cluster.SlotSet
+	// unanswered members owe a reply to any phase.
+	unanswered cluster.SlotSet
 	// timerCount is the number of times that the timer has fired in this phase.
 	timerCount int
 	errors     SlotErrors
@@ -158,6 +160,8 @@ type quorumRead struct {
 	lastSentAt time.Duration
 	contacted  cluster.SlotSet
 	recovery   recoverySchedule
+	// isCrowded is set once any member has reported it. The members then recover, and the read does not poll them.
+	isCrowded bool
 	// roundTime is that of the first voting reply, less ParkTimeout. Unlike the quorum's, it omits the wait for a member that was out.
 	roundTime time.Duration
 	// baseDeadline, unless 0, ends the wait of ReadOptions.asksAllMembers.
@@ -212,7 +216,11 @@ func (r *quorumRead) advance() {
 		// Every member has been asked. A reply or the timer ends the wait.
 	case !r.rule.isResolved():
 		r.enterPhase(phaseDecision)
-		r.askMembers(r.getAnswerCount(), 0)
+		if r.isCrowded {
+			r.awaitDecisionAtMembers()
+		} else {
+			r.askMembers(r.getAnswerCount(), 0)
+		}
 	default:
 		if reply := r.rule.chooseAnswer(r.options.CachedBlob); reply != nil {
 			r.adoptAnswer(reply)
@@ -233,12 +241,15 @@ func (r *quorumRead) getAnswerCount() int {
 
 // askMembers keeps count requests pending, plus the hedges. It prefers healthy members, then low slots, whose fragments need no decoding.
 func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
-	count += r.spareCount + hedgeCount*r.timerCount - r.pending.Count()
+	r.askFurtherMembers(count+r.spareCount+hedgeCount*r.timerCount-r.pending.Count(), excluded)
+}
+
+func (r *quorumRead) askFurtherMembers(count int, excluded cluster.SlotSet) {
 	if count <= 0 {
 		return
 	}
 	var firstSlot cluster.Slot
-	if r.allowance > 0 {
+	if r.allowance > 0 || r.isCrowded {
 		// Many clients make those six queue, so each takes its own six.
 		firstSlot = cluster.Slot(r.coordinator.id % cluster.MemberCount)
 	}
@@ -283,13 +294,14 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 	}
 	// A member's first reply must not wait for a batch that it lacks: it may show that a candidate has too few holders.
 	if r.rule.replied.Has(slot) {
-		request.MinVersion = r.rule.getAwaitedVersion()
+		request.MinVersion, request.AwaitsDecision = r.rule.getAwaitedVersion(), r.isCrowded && r.phase == phaseDecision
 	}
 	if request.WithAnswer {
 		r.answerers.Add(slot)
 	}
 	r.asked.Add(slot)
 	r.pending.Add(slot)
+	r.unanswered.Add(slot)
 	request.WithFrame = r.phase == phaseQuorum && r.options.frame.addRequest(slot, r.group.Members[slot].Node, sentAt)
 	phase, reply, withFrame := r.phase, new(wire.ReadReply), request.WithFrame
 	r.coordinator.env.Transport.Call(r.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
@@ -298,6 +310,7 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 		}
 		r.mutex.Lock()
 		defer r.endEvent()
+		r.unanswered.Remove(slot)
 		if phase == r.phase || r.phase == phaseFragments {
 			r.pending.Remove(slot)
 		}
@@ -334,6 +347,7 @@ func (r *quorumRead) handleReply(slot cluster.Slot, sentAt time.Duration, reply 
 			r.roundTime = max(r.coordinator.env.Clock.GetElapsed()-sentAt-ParkTimeout, 0)
 		}
 		r.rule.addReply(slot, reply)
+		r.isCrowded = r.isCrowded || reply.IsCrowded
 		if reply.Log != nil {
 			r.reports.addReport(baseReport{slot: slot, log: reply.Log, sentAt: sentAt, receivedAt: r.coordinator.env.Clock.GetElapsed()})
 		}
@@ -369,6 +383,11 @@ func (r *quorumRead) adoptAnswer(reply *wire.ReadReply) {
 	if blob, inline := r.result.Answer.GetInlineBlob(); !inline || !r.options.WithData || blob.ID == r.options.CachedBlob {
 		r.conclusion = func() { r.done(&r.result, nil) }
 		return
+	}
+	if r.phase == phaseDecision {
+		// The other parked requests end with the same commit, so their fragments are not late yet.
+		r.timerCount = 0
+		r.timer.Reset(r.interval)
 	}
 	r.phase = phaseFragments
 	r.gatherFragments()
@@ -423,7 +442,8 @@ func (r *quorumRead) handleTimer() {
 		}
 		r.interval = max(min(2*r.interval, maxHedgeInterval), r.getMinInterval())
 		r.timer.Reset(r.interval)
-		mustRecover = r.phase == phaseDecision && r.recovery.claimIfDue(env, r.rule.getHighestPromise(), elapsed, max(r.roundTime, r.allowance/2))
+		mustRecover = r.phase == phaseDecision && !r.isCrowded &&
+			r.recovery.claimIfDue(env, r.rule.getHighestPromise(), elapsed, max(r.roundTime, r.allowance/2))
 	}
 	r.endEvent()
 	if mustRecover {

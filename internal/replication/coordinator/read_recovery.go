@@ -14,6 +14,8 @@ import (
 const MinRecoveryDelay = 200 * time.Millisecond
 
 const (
+	// minParkedCount members hold a request of a crowded read, because one may miss the Commit.
+	minParkedCount = 3
 	// writerRoundCount rounds end a batch that a member already holds: its certificate and its Commit.
 	writerRoundCount = 2
 	// slowRoundCount rounds precede the timeout of a wait for a decision: the read's first, the writer's, and a recovery's three.
@@ -42,6 +44,15 @@ func (s *recoverySchedule) claimIfDue(env *wire.Environment, promised cluster.Ba
 	}
 	s.isRunning = true
 	return true
+}
+
+// awaitDecisionAtMembers keeps requests parked at healthy members, which are silent on purpose, so the timer adds no hedges.
+func (r *quorumRead) awaitDecisionAtMembers() {
+	health := getGroupHealth(r.coordinator.env.Transport, r.group)
+	// A first reply may show that a candidate has too few holders.
+	r.askFurtherMembers(cluster.MemberCount, r.rule.replied|r.unanswered)
+	parked := r.pending & r.rule.replied &^ (health.slow | health.down)
+	r.askFurtherMembers(max(r.getAnswerCount(), minParkedCount)-parked.Count(), 0)
 }
 
 // recoverForRead ends at the first preemption, and does nothing while other submissions

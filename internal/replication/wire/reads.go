@@ -30,6 +30,8 @@ type Read struct {
 	LogAge  time.Duration
 	// Timeout, unless 0, is the sender's remaining time. A member whose disk has not begun the read by then answers StatusNotReady.
 	Timeout time.Duration
+	// AwaitsDecision follows ReadReply.IsCrowded. It extends the wait for MinVersion, and makes the member resolve a stalled tail.
+	AwaitsDecision bool
 	// AnswerEncoding is not encoded. The member's node sets it to the version of the sender's connection.
 	AnswerEncoding Version
 }
@@ -60,6 +62,7 @@ func (m *Read) Code(c *codec.Codec) {
 	codec.Int(c, &m.Timeout)
 	if c.HasVersion(5) {
 		c.Bool(&m.WithFrame)
+		c.Bool(&m.AwaitsDecision)
 	}
 }
 
@@ -106,6 +109,8 @@ type ReadReply struct {
 	// Log and Writers are set by the member's node.
 	Log     *ReplyLog
 	Writers HomeReport
+	// IsCrowded means that so many reads wait for a commit that their repetitions and recoveries would delay it.
+	IsCrowded bool
 }
 
 // Code implements codec.Value.
@@ -122,6 +127,7 @@ func (r *ReadReply) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Log, (*ReplyLog).Code)
 	if c.HasVersion(5) {
 		r.Writers.Code(c)
+		c.Bool(&r.IsCrowded)
 	}
 }
 

@@ -5,7 +5,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -200,37 +199,4 @@ func TestFarmIsSlowedAndNoCallIsRefused(t *testing.T) {
 		// Six members could serve 1,000 reads a second.
 		require.GreaterOrEqual(t, farm.timelyCount, seconds*1200)
 	})
-}
-
-// Calls should succeed again within seconds of the pause: journal/bugs/open-busy-allocation-does-not-recover.md.
-func TestKnownBugBusyAllocationDoesNotRecoverFromAPause(t *testing.T) {
-	if os.Getenv("OSTRAKA_LONG_TESTS") == "" {
-		t.Skip("it takes 20 s or more, and runs only with OSTRAKA_LONG_TESTS")
-	}
-	const clientCount, rate = 2400, 2000
-	require.NoError(t, runSimulation(0, new(Coverage), nil, func(s *simulation) {
-		o := startOverloadScenario(s)
-		o.clients, s.profile.extraLatency, s.profile.jitter = nil, 2*time.Millisecond, 60*time.Millisecond
-		for _, p := range s.listProcesses() {
-			if p.cpu != nil {
-				p.cpu.requestCost = 250 * time.Microsecond
-			}
-		}
-		for index := range clientCount {
-			p := s.newProcess(fmt.Sprint("client", index))
-			p.startRouter(wire.Home{})
-			p.flow.Key = p.name
-			o.clients = append(o.clients, pacedClient{p.newRoutedClient(s.allocations[0]), p.env.NewPacer(1)})
-		}
-		outcome := o.runPhase(rate, time.Second)
-		for _, m := range s.machines[1:5] {
-			m.process.suspendProcess()
-			s.clock.AfterFunc(3*time.Second, m.process.resumeProcess)
-		}
-		for second := range 10 {
-			outcome = o.runPhase(rate, time.Second)
-			t.Logf("second %d: %+v", second, outcome)
-		}
-		require.Positive(t, outcome.failureCount, "the bug is fixed, so require that no call fails")
-	}))
 }

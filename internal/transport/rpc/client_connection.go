@@ -156,6 +156,9 @@ func (c *clientConnection) queuePing() {
 func (c *clientConnection) addCall(call pendingCall) {
 	c.lastCallID, c.lastCallAt = c.lastCallID+1, call.startedAt
 	c.pending[c.lastCallID] = call
+	if call.category != wire.CategoryPing {
+		c.health.recordUse(call.startedAt)
+	}
 	c.startMonitoring()
 }
 
@@ -282,6 +285,11 @@ func (c *clientConnection) finishCall(h header, payload []byte, version wire.Ver
 	c.recordCallProgress(h.callID, now)
 	delete(c.pending, h.callID)
 	c.health.recordProgress(now)
+	if found && call.category == wire.CategoryPing {
+		c.health.recordPingReply(now)
+	} else {
+		c.health.recordUse(now)
+	}
 	if int64(call.startedAt) > c.peer.answeredCallStart.Load() {
 		c.peer.answeredCallStart.Store(int64(call.startedAt))
 	}

@@ -21,6 +21,10 @@ const (
 	// stallLifetime is how long HasRepairStalled reports a stall.
 	stallLifetime = 5 * time.Second
 
+	// A ping's reply postpones the next ping by half of the time since the last call or its reply, up to maxPingPause.
+	// Otherwise the pings of thousands of parked reads would saturate their member.
+	maxPingPause = 250 * time.Millisecond
+
 	// A connection lags once all replies of one category have been late for lagDuration, and at least lagReplyCount times.
 	lagDuration   = 100 * time.Millisecond
 	lagReplyCount = 4
@@ -45,6 +49,8 @@ type connectionHealth struct {
 	hasProgress         bool // since the last interval
 	silence             time.Duration
 	silentIntervalCount int
+	// usedAt is the last start or reply of a call other than a ping. No silence counts during the remaining pingPause.
+	usedAt, pingPause time.Duration
 	// responsiveSince is the end of the dial or of the last stall. Earlier calls say nothing about usual latency.
 	responsiveSince time.Duration
 	lateRuns        [wire.CategoryUnmeasured]lateRun
@@ -72,6 +78,13 @@ func (h *connectionHealth) recordProgress(now time.Duration) {
 	}
 }
 
+// recordUse accompanies the start and the reply of each call other than a ping.
+func (h *connectionHealth) recordUse(now time.Duration) { h.usedAt, h.pingPause = now, 0 }
+
+func (h *connectionHealth) recordPingReply(now time.Duration) {
+	h.pingPause = min((now-h.usedAt)/2, maxPingPause)
+}
+
 // endSilence keeps a stall, because the peer has still not answered.
 func (h *connectionHealth) endSilence() {
 	h.silence = 0
@@ -82,6 +95,9 @@ func (h *connectionHealth) endSilence() {
 func (h *connectionHealth) recordInterval(interval, silenceLimit time.Duration, isDialing bool) bool {
 	if h.hasProgress {
 		h.hasProgress = false
+		return false
+	}
+	if h.pingPause -= interval; h.pingPause > 0 {
 		return false
 	}
 	h.silence += interval

@@ -116,6 +116,25 @@ func TestAnsweredPingsPreventAStall(t *testing.T) {
 	require.True(t, health.isSlow())
 }
 
+func TestPingsForAParkedCallBackOff(t *testing.T) {
+	const interval = 5 * time.Millisecond
+	var health connectionHealth
+	pingCount, now := 0, time.Duration(0)
+	for ; now < 4*time.Second; now += interval {
+		if health.recordInterval(interval, minSilence, false) {
+			pingCount++
+			health.recordProgress(now)
+			health.recordPingReply(now)
+		}
+	}
+	require.Less(t, pingCount, 30)
+	health.recordUse(now)
+	for range 1 + stallIntervalCount {
+		health.recordInterval(interval, minSilence, false)
+	}
+	require.True(t, health.isSlow(), "a new call detects a pause as quickly as the first")
+}
+
 // latencyModel feeds replies of ten peers to the estimators, on a simulated clock.
 type latencyModel struct {
 	statistics latencyStatistics

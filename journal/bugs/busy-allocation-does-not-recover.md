@@ -1,10 +1,10 @@
-# An allocation with thousands of clients does not recover from a stall
+# An allocation with thousands of clients did not recover from a stall
 
-Status: open. No answer is wrong.
+Status: fixed in the simulator. No answer was wrong. [busy-allocations.md](../busy-allocations.md) has the causes and the fix; this page has the attempts before it.
 
 **How it showed.** At full size, the calls of the busiest allocation, with 2,400 clients, kept failing while the load stayed, and its members received about 100,000 `Prepare` a second.
 
-**A similar state in the simulator** (`experiments/busy-allocation`). 2,400 clients make 2,000 calls a second on four paths, a quarter of them writes, with up to 60 ms of jitter on each message. Four members pause for 3 s.
+**A similar state in the simulator**. 2,400 clients make 2,000 calls a second on four paths, a quarter of them writes, with up to 60 ms of jitter on each message. Four members pause for 3 s.
 The goodput returns at first, and is under 100 a second 12 s after the pause has ended.
 
 - The origins have bypassed the gateways during the pause, and keep forwarding to members: 1,000 to 2,700 attempts a second for 500 writes. The homes were not traced, and probably displace each other.
