@@ -29,10 +29,8 @@ var (
 
 // BenchmarkDiskTime prints what each kind of work costs ten hard disks. Run it with -benchtime 1x. docs/disks.md has the method.
 func BenchmarkDiskTime(b *testing.B) {
-	options := clustertest.Options{Controllers: 1, Binary: *serverBinary}
-	options.Environment = []string{"OSTRAKA_REPLACE_AFTER=1h", "OSTRAKA_REPAIR_THROTTLE=" + *throttle}
-	c := diskcluster.Start(b, diskcluster.Options{Options: options})
-	files := newFileSet(b, c)
+	c := startCluster(b, 0)
+	files := newFileSet(b, c, 8)
 	work := c.MeasureWork(func() {
 		files.storeFiles(*fileCount)
 		c.WaitForMigration()
@@ -65,17 +63,33 @@ func BenchmarkDiskTime(b *testing.B) {
 		return
 	}
 
+	measureLoadedPhases(b, c, files)
+}
+
+// startCluster limits each node to capacity bytes, unless that is 0.
+func startCluster(b *testing.B, capacity int64) *diskcluster.Cluster {
+	options := clustertest.Options{Controllers: 1, Binary: *serverBinary}
+	options.Environment = []string{"OSTRAKA_REPLACE_AFTER=1h", "OSTRAKA_REPAIR_THROTTLE=" + *throttle}
+	if capacity > 0 {
+		options.Environment = append(options.Environment, fmt.Sprint("OSTRAKA_CAPACITY=", capacity))
+	}
+	// ext4 needs some space beside the store.
+	return diskcluster.Start(b, diskcluster.Options{Options: options, DeviceSize: capacity + capacity/8})
+}
+
+// measureLoadedPhases runs the mix on the healthy cluster, and then while nodes are rebuilt.
+func measureLoadedPhases(b *testing.B, c *diskcluster.Cluster, files *fileSet) {
 	measureLoad(c, files, "healthy", func() { time.Sleep(*loadDuration) })
-	c.WaitForMigration()
-	storedBytes = int64(readMetric(c, target, "node_used_bytes"))
 	for _, node := range c.Nodes[:*lostCount] {
 		replaceDisks(b, c, node)
 	}
 	measureLoad(c, files, "rebuild", func() {
+		target := c.Nodes[0]
+		initialBytes := readMetric(c, target, "node_used_bytes") - files.getSavedBytes()
 		time.Sleep(*loadDuration)
-		// The target also stores new files, as its peers do.
-		restoredBytes := readMetric(c, target, "node_used_bytes") - (readMetric(c, c.Nodes[*lostCount], "node_used_bytes") - float64(storedBytes))
-		fmt.Printf("loaded rebuild: about %.0f MB/s at each target; %.0f fragments remain\n",
+		// The target also stores the new files.
+		restoredBytes := readMetric(c, target, "node_used_bytes") - files.getSavedBytes() - initialBytes
+		fmt.Printf("loaded rebuild: about %.1f MB/s at each target; %.0f fragments remain\n",
 			restoredBytes/1e6/loadDuration.Seconds(), readMetric(c, target, "node_missing_fragments"))
 	})
 }
@@ -120,6 +134,7 @@ func measureLoad(c *diskcluster.Cluster, files *fileSet, name string, phase func
 		return seconds
 	}
 	initialTimes, initialWork, start := readDiskTimes(), c.GetWork(peers...).HardDisks, time.Now()
+	initialBytes := files.getSavedBytes()
 	latencies := files.runMix(*nodeRate*float64(len(c.Nodes)), phase)
 	work, percentScale := c.GetWork(peers...).HardDisks.Subtract(initialWork), 100/time.Since(start).Seconds()/float64(len(peers))
 	fmt.Printf("%s: disks %.0f%% busy, %.0f%% seeking:", name, work.BusyTime.Seconds()*percentScale,
@@ -127,5 +142,7 @@ func measureLoad(c *diskcluster.Cluster, files *fileSet, name string, phase func
 	for index, seconds := range readDiskTimes() {
 		fmt.Printf(" %s %.0f%%", priorities[index], (seconds-initialTimes[index])*percentScale)
 	}
-	fmt.Printf("\n%s\n", latencies)
+	savedBytes := files.getSavedBytes() - initialBytes
+	fmt.Printf("; MB/s of a node: %.1f saved, %.1f written, %.1f read\n%s\n", savedBytes/1e6/time.Since(start).Seconds(),
+		float64(work.WrittenBytes)/1e8*percentScale, float64(work.ReadBytes)/1e8*percentScale, latencies)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,14 +16,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/testing/diskcluster"
 	"github.com/picoleta/ostraka/test/harness"
 )
 
 const (
-	allocationCount = 8
 	// The mix opens the stored files in turn, so none is opened twice within evictionInterval.
 	evictionInterval = 2 * time.Second
+	// openStride is a prime, which separates the files of consecutive opens.
+	openStride = 7919
+	// retention lets an open finish whose file is overwritten.
+	retention = 2 * time.Second
 )
 
 // sizeClasses have a mean of 1 MB.
@@ -34,17 +39,22 @@ type fileSet struct {
 	cluster     *diskcluster.Cluster
 	allocations []*client.Allocation
 	random      []byte
-	// Files from storedCount on are saved by the mix, and never opened.
-	storedCount, nextIndex int
+	storedCount int
+	savedBytes  atomic.Int64
+	// selectSavedFile returns the index of the mix's next save.
+	selectSavedFile func() int
 }
 
-func newFileSet(b *testing.B, c *diskcluster.Cluster) *fileSet {
+func newFileSet(b *testing.B, c *diskcluster.Cluster, allocationCount int) *fileSet {
 	s := &fileSet{b: b, cluster: c, random: harness.MakeContent("files", 49<<20)}
 	for index := range allocationCount {
 		connection, name := c.NewUncachedClient(), fmt.Sprint("film-", index)
 		_, err := connection.CreateAllocation(b.Context(), name)
 		require.NoError(b, err)
-		s.allocations = append(s.allocations, connection.Allocation(name))
+		allocation := connection.Allocation(name)
+		err = allocation.UpdateSettings(b.Context(), client.SettingsUpdate{Retention: new(retention), LastWriterWins: new(true)})
+		require.NoError(b, err)
+		s.allocations = append(s.allocations, allocation)
 	}
 	return s
 }
@@ -63,13 +73,19 @@ func getFileSize(index int) int {
 func (s *fileSet) getContent(index int) []byte { return s.random[index%(1<<20):][:getFileSize(index)] }
 
 func (s *fileSet) getAllocation(index int) *client.Allocation {
-	return s.allocations[(index+index/100)%allocationCount]
+	return s.allocations[(index+index/100)%len(s.allocations)]
 }
 
 func (s *fileSet) saveFile(index int) error {
 	_, err := s.getAllocation(index).PutBytes(s.b.Context(), fmt.Sprint(index), s.getContent(index), client.PutOptions{})
+	if err == nil {
+		s.savedBytes.Add(int64(getFileSize(index)))
+	}
 	return err
 }
+
+// getSavedBytes returns one node's part of all saves so far.
+func (s *fileSet) getSavedBytes() float64 { return float64(s.savedBytes.Load()) / cluster.DataCount }
 
 func (s *fileSet) openFile(index int) error {
 	content, _, err := s.getAllocation(index).Get(s.b.Context(), fmt.Sprint(index))
@@ -77,7 +93,7 @@ func (s *fileSet) openFile(index int) error {
 	return err
 }
 
-// storeFiles has one writer for each allocation.
+// storeFiles has one writer for each allocation. The mix then saves new files, and never opens them.
 func (s *fileSet) storeFiles(count int) {
 	var writers sync.WaitGroup
 	for _, allocation := range s.allocations {
@@ -90,7 +106,10 @@ func (s *fileSet) storeFiles(count int) {
 		})
 	}
 	writers.Wait()
-	s.storedCount, s.nextIndex = count, count
+	s.storedCount, s.selectSavedFile = count, func() int {
+		count++
+		return count - 1
+	}
 }
 
 // openFiles opens up to maxCount files of size, one at a time, and returns their number.
@@ -119,13 +138,12 @@ func (s *fileSet) runMix(rate float64, phase func()) string {
 		random, openCount := rand.New(rand.NewPCG(1, 2)), 0
 		for due := time.Now(); ctx.Err() == nil; due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second))) {
 			time.Sleep(time.Until(due))
-			index, verb, run := openCount%s.storedCount, "open", s.openFile
+			index, verb, run := openCount*openStride%s.storedCount, "open", s.openFile
 			switch draw := random.IntN(100); {
 			case draw < 45:
 				openCount++
 			case draw < 65:
-				index, verb, run = s.nextIndex, "save", s.saveFile
-				s.nextIndex++
+				index, verb, run = s.selectSavedFile(), "save", s.saveFile
 			default:
 				operations.Go(func() {
 					_, err := s.getAllocation(index).Stat(s.b.Context(), fmt.Sprint(index))
@@ -146,6 +164,7 @@ type latencyTable struct {
 	mutex      sync.Mutex
 	samples    map[string][]time.Duration
 	errorCount int
+	lastError  error
 }
 
 // addSample measures from the intended start. A failure counts as an hour.
@@ -154,7 +173,7 @@ func (t *latencyTable) addSample(name string, due time.Time, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err != nil {
-		latency, t.errorCount = time.Hour, t.errorCount+1
+		latency, t.errorCount, t.lastError = time.Hour, t.errorCount+1, err
 	}
 	t.samples[name] = append(t.samples[name], latency)
 }
@@ -167,5 +186,5 @@ func (t *latencyTable) formatRows() string {
 			name, len(samples), samples[len(samples)/2].Milliseconds(), samples[len(samples)*99/100].Milliseconds()))
 	}
 	slices.Sort(rows)
-	return fmt.Sprintf("%s\n  failures: %d", strings.Join(rows, "\n"), t.errorCount)
+	return fmt.Sprintf("%s\n  failures: %d, last: %.150v", strings.Join(rows, "\n"), t.errorCount, t.lastError)
 }

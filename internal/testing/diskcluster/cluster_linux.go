@@ -99,6 +99,15 @@ func (c *Cluster) waitForEmulator() {
 
 // HangHardDisks makes the named nodes' hard disks complete no request until resume is called, or the test ends.
 func (c *Cluster) HangHardDisks(nodes ...string) (resume func()) {
+	return c.changeHardDisks("hang", nodes)
+}
+
+// AccelerateHardDisks makes all hard disks complete each request at once, until resume is called. It shortens the aging of a store.
+func (c *Cluster) AccelerateHardDisks() (resume func()) {
+	return c.changeHardDisks("accelerate", c.Nodes)
+}
+
+func (c *Cluster) changeHardDisks(verb string, nodes []string) (resume func()) {
 	sendCommands := func(verb string) {
 		for _, name := range nodes {
 			fmt.Fprintln(c.emulator, verb, getDeviceName("hdd", name))
@@ -107,7 +116,7 @@ func (c *Cluster) HangHardDisks(nodes ...string) (resume func()) {
 	}
 	resume = func() { sendCommands("resume") }
 	c.t.Cleanup(resume) // A process that waits for the disk cannot exit.
-	sendCommands("hang")
+	sendCommands(verb)
 	return resume
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -23,6 +24,8 @@ type image struct {
 	model harddisk.Model
 	// queue is nil for flash.
 	queue *requestQueue
+	// isAccelerated bypasses the queue.
+	isAccelerated atomic.Bool
 	// hangMutex is locked for writing while isHung. Only the main goroutine uses isHung.
 	hangMutex sync.RWMutex
 	isHung    bool
@@ -52,7 +55,7 @@ func (i *image) setHung(isHung bool) {
 func (i *image) runTransfer(transfer harddisk.Transfer) {
 	i.hangMutex.RLock()
 	defer i.hangMutex.RUnlock()
-	if i.queue == nil {
+	if i.queue == nil || i.isAccelerated.Load() {
 		i.model.ChargeTransfer(transfer)
 		return
 	}

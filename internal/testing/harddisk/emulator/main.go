@@ -5,7 +5,8 @@
 // Each device is a loop device on an image in memory, which the command serves through FUSE. So the page cache, readahead,
 // direct I/O and the journal are the kernel's. DIRECTORY/hdd-N has the timing of a hard disk, and DIRECTORY/flash-N only
 // counts. DIRECTORY/images/counters maps those names to harddisk.Counters, as JSON.
-// The input lines "hang NAME" and "resume NAME" stop and continue a device. The command prints "ready" at the start and after each.
+// The input lines "hang NAME" and "resume NAME" stop and continue a device. From "accelerate NAME" until "resume NAME", it only counts.
+// The command prints "ready" at the start and after each.
 package main
 
 import (
@@ -97,10 +98,11 @@ func runCommands(images map[string]*image) error {
 	input := bufio.NewScanner(os.Stdin)
 	for fmt.Println("ready"); input.Scan(); fmt.Println("ready") {
 		verb, name, _ := strings.Cut(input.Text(), " ")
-		if images[name] == nil || (verb != "hang" && verb != "resume") {
-			return fmt.Errorf("command is %q, expected hang or resume, and the name of a device", input.Text())
+		if images[name] == nil || (verb != "hang" && verb != "accelerate" && verb != "resume") {
+			return fmt.Errorf("command is %q, expected hang, accelerate or resume, and the name of a device", input.Text())
 		}
 		images[name].setHung(verb == "hang")
+		images[name].isAccelerated.Store(verb == "accelerate")
 	}
 	return input.Err()
 }
