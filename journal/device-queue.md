@@ -39,5 +39,5 @@ The time since the last completion is exact for one head, in any order of servic
 At most 9 operations stay in the kernel. All others are refused with an error that proves nothing about the fragment, so no rebuild or loss follows from it.
 Each device also got its own list of open files: opening a segment on flash could evict a descriptor of the hard disk, and wait for its hung read.
 
-What still couples the devices: one goroutine compacts both, so dead space on the flash is not freed while it hangs in the hard disk. The flash then fills anyway, because nothing migrates.
+A [standby compactor](standby-compactor.md) frees the dead space of the flash meanwhile. Large fragments still fill it, because nothing migrates.
 During the first 2 s, reads of the hard disk can occupy the workers that cold reads of the flash need.

@@ -15,6 +15,9 @@ var _ = registerMutants([]mutant{
 	{"migration-copies-a-wrong-second-read", "internal/node/storage.TestMigrationKeepsAFragmentWhoseSecondReadDiffers", []edit{
 		{"node/storage/migration.go", "xxh3.Hash(fragment) != copied.checksum", "xxh3.Hash(fragment) == 0"},
 	}},
+	{"standby-removes-a-claimed-pack", "internal/node/storage.TestStandbyAtEveryStepOfAMigrationLosesNothing", []edit{
+		{"node/storage/pack_writer.go", "p.compactor.claimSegment(p.pack)", ""},
+	}},
 	{"scan-trusts-an-early-seal", "internal/node/storage.TestSegmentScanVerifiesNoFragmentOfADamagedSegment", []edit{
 		{"node/storage/segment_scan.go", "s.finishSegment(s.hasOnlyZerosLeft())", "s.finishSegment(true)"},
 	}},
@@ -22,7 +25,7 @@ var _ = registerMutants([]mutant{
 		{"node/storage/bulk.go", "bulk.serial != own.serial && bulk.serial != own.serial+1", "bulk.serial < own.serial"},
 	}},
 	{"serial-omits-the-checkpoint", "internal/node/storage.TestOldDeviceIsLostStateAndKeepsItsSegments", []edit{
-		{"node/storage/compaction.go", "s.bulkSerial.getValue() == firstSerial", "s.bulkSerial.getValue() >= firstSerial"},
+		{"node/storage/compaction.go", "s.bulkSerial.value.Load() == firstSerial", "s.bulkSerial.value.Load() >= firstSerial"},
 	}},
 	{"serial-omits-the-moved-log", "internal/node/storage.TestOldBulkDeviceWithTheLastLogSegmentIsLostState", []edit{
 		{"node/storage/headroom.go", "if w.segment.device != w.segments.main {", "if false {"},

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/base/resource"
 )
@@ -29,14 +30,9 @@ type bulkMarker struct{ salt, serial uint64 }
 
 // bulkSerial is that of the main device's bulkMarker. The compactor and the log both raise it.
 type bulkSerial struct {
+	// mutex is held during I/O on the bulk device, so reading value does not need it.
 	mutex sync.Mutex
-	value uint64
-}
-
-func (b *bulkSerial) getValue() uint64 {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.value
+	value atomic.Uint64
 }
 
 func (m bulkMarker) getFileName() string { return fmt.Sprintf(markerNameLayout, m.salt, m.serial) }
@@ -96,7 +92,7 @@ func (s *Store) findBulkDevice() error {
 	case bulk.serial != own.serial && bulk.serial != own.serial+1:
 		return newLostStateError("a device is old or empty: the main one has serial %d, and the bulk one %d", own.serial, bulk.serial)
 	case own.serial > 0:
-		s.bulkSerial.value = own.serial
+		s.bulkSerial.value.Store(own.serial)
 		s.addBulkDevice(d)
 	case d.hasSegments():
 		return newLostStateError("the main device is old: it has no serial, and %s has segments", d.path)
@@ -147,13 +143,13 @@ func (s *Store) prepareBulkDevice() (err error) {
 func (s *Store) advanceBulkSerial() error {
 	s.bulkSerial.mutex.Lock()
 	defer s.bulkSerial.mutex.Unlock()
-	next := bulkMarker{s.salt, s.bulkSerial.value + 1}
+	next := bulkMarker{s.salt, s.bulkSerial.value.Load() + 1}
 	for _, d := range []*device{s.bulk, s.main} {
 		if err := d.storeMarker(next); err != nil {
 			return err
 		}
 	}
-	s.bulkSerial.value = next.serial
+	s.bulkSerial.value.Store(next.serial)
 	return nil
 }
 

@@ -33,6 +33,7 @@ func newBulkOptions(t *testing.T, filesystem vfs.FS, limits limits) Options {
 }
 
 func TestPowerCutAtEveryOperationOnTwoDevices(t *testing.T) {
+	t.Parallel()
 	t.Run("FromTheStart", func(t *testing.T) { checkPowerCutAtEveryOperation(t, openWithBulkDevice) })
 	t.Run("FromTheRestart", func(t *testing.T) {
 		checkPowerCutAtEveryOperation(t, func(path string, options Options) (*Store, error) {
@@ -195,6 +196,7 @@ func addFragments(t *testing.T, store *Store, model kvtest.Model, count, size in
 }
 
 func TestMainDeviceDoesNotLimitTheStore(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1900, 16 << 10} {
 		store, filesystem := openWithSmallMainDevice(t, 0)
 		model := kvtest.Model{}

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,15 +11,40 @@ import (
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
+// compactor runs one round after another. A store with a bulk device has a second one, which standby.go describes.
 type compactor struct {
+	// devices begins with the main one.
+	devices []*device
+	// isNeeded is checked before each round.
+	isNeeded  func() bool
 	wakeup    chan struct{}
 	lastError atomic.Pointer[error]
 	// mutex serializes compactions and guards the fields below.
 	mutex sync.Mutex
-	// lastPack only increases, because reuse of an ID could misdirect a read that is in progress.
-	lastPack segmentID
+	// claimed has the victims and the new packs of the present rounds.
+	claimed []*segment
 	// attempted holds the victims that still exist, with the time of their round. They have a damaged or unreadable live fragment.
 	attempted map[segmentID]time.Time
+}
+
+func newCompactor(devices []*device, isNeeded func() bool) *compactor {
+	return &compactor{devices: devices, isNeeded: isNeeded, wakeup: make(chan struct{}, 1), attempted: make(map[segmentID]time.Time)}
+}
+
+// claimSegment hides target from the other compactor until the round's checkpoint. It fails if that has claimed it.
+func (c *compactor) claimSegment(target *segment) bool {
+	isClaimed := target.isClaimed.CompareAndSwap(false, true)
+	if isClaimed {
+		c.claimed = append(c.claimed, target)
+	}
+	return isClaimed
+}
+
+func (c *compactor) releaseSegments() {
+	for _, claimed := range c.claimed {
+		claimed.isClaimed.Store(false)
+	}
+	c.claimed = nil
 }
 
 // Compact reclaims dead space now, at full speed. The store also does this on its own.
@@ -26,63 +52,68 @@ func (s *Store) Compact() error {
 	if err := s.Checkpoint(); err != nil {
 		return err
 	}
-	return s.compactSegments(func(*device) compactionPolicy { return manualPolicy })
+	return s.compactSegments(s.compactor, func(*device) compactionPolicy { return manualPolicy })
 }
 
-// compactSegments runs rounds until no segment is worth rewriting. Each round ends
-// with a checkpoint, so no pack with unrecorded fragments exists when segments are removed.
-func (s *Store) compactSegments(getPolicy policySource) (err error) {
-	s.compactor.mutex.Lock()
-	defer s.compactor.mutex.Unlock()
+// compactSegments runs rounds until no segment is worth rewriting. Each round ends with a checkpoint,
+// and its packs are claimed until then, so none with unrecorded fragments is removed.
+func (s *Store) compactSegments(c *compactor, getPolicy policySource) (err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	defer func() {
-		for _, d := range s.devices {
+		for _, d := range c.devices {
 			if err != nil {
 				d.forecast.reset(0)
 			}
 		}
 	}()
-	maps.DeleteFunc(s.compactor.attempted, func(_ segmentID, attemptTime time.Time) bool {
+	maps.DeleteFunc(c.attempted, func(_ segmentID, attemptTime time.Time) bool {
 		return time.Since(attemptTime) >= s.options.limits.relocationRetryDelay
 	})
 	if getPolicy(s.main).includesActive {
 		// The rotation and its checkpoint may need the space of the segments that are dead already.
-		if _, err := s.removeDeadSegments(getPolicy); err != nil {
+		if _, err := s.removeDeadSegments(c, getPolicy); err != nil {
 			return err
 		}
 		if err := s.rotateSparseSegment(getPolicy(s.main)); err != nil {
 			return err
 		}
 	}
-	for {
-		closed, err := s.removeDeadSegments(getPolicy)
+	for c.isNeeded() {
+		closed, err := s.removeDeadSegments(c, getPolicy)
 		if err != nil {
 			return err
 		}
-		rounds := s.planRounds(closed, getPolicy)
+		rounds := s.planRounds(c.devices, closed, getPolicy)
 		if len(rounds) == 0 {
 			return s.restoreReserve()
 		}
-		if err := s.runRounds(rounds, getPolicy); err != nil {
+		if err := s.runRounds(c, rounds, getPolicy); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-func (s *Store) runRounds(rounds []round, getPolicy policySource) (err error) {
+func (s *Store) runRounds(c *compactor, rounds []round, getPolicy policySource) (err error) {
 	var victims []*segment
-	firstSerial := s.bulkSerial.getValue()
+	firstSerial := s.bulkSerial.value.Load()
 	for _, planned := range rounds {
-		if err == nil {
-			victims, err = append(victims, planned.victims...), s.relocateSegments(planned, getPolicy)
+		planned.victims = slices.DeleteFunc(planned.victims, func(victim *segment) bool { return !c.claimSegment(victim) })
+		if err == nil && len(planned.victims) > 0 {
+			victims, err = append(victims, planned.victims...), s.relocateSegments(c, planned, getPolicy)
 		}
 	}
-	if err := errors.Join(err, s.Checkpoint()); err != nil {
+	if checkpointErr := s.Checkpoint(); checkpointErr != nil {
+		return errors.Join(err, checkpointErr)
+	}
+	if c.releaseSegments(); err != nil {
 		return err
 	}
 	for _, victim := range victims {
-		s.compactor.attempted[victim.id] = time.Now()
+		c.attempted[victim.id] = time.Now()
 	}
-	if s.bulkSerial.getValue() == firstSerial {
+	if s.bulkSerial.value.Load() == firstSerial || !slices.Contains(c.devices, s.bulk) {
 		return nil
 	}
 	return s.bulk.queue.runOperation(kv.PriorityCompaction, s.advanceBulkSerial)
@@ -124,13 +155,14 @@ func (s *Store) rotateSparseSegment(policy compactionPolicy) error {
 	return s.Checkpoint()
 }
 
-// listClosedSegments returns the segments that replay does not read.
-func (s *Store) listClosedSegments() (closed []segmentUsage) {
+// listClosedSegments returns the segments of devices that replay does not read, and that no compactor has claimed.
+func (s *Store) listClosedSegments(devices []*device) (closed []segmentUsage) {
 	c := &s.checkpointer
 	c.stateMutex.Lock()
 	defer c.stateMutex.Unlock()
 	for _, segment := range s.segments.listSegments() {
-		if segment.id.isPack() || segment.id < c.state.replayStart.getSegment() {
+		isClosed := segment.id.isPack() || segment.id < c.state.replayStart.getSegment()
+		if isClosed && !segment.isClaimed.Load() && slices.Contains(devices, segment.device) {
 			closed = append(closed, segmentUsage{segment, c.liveBytes[segment.id]})
 		}
 	}
@@ -139,21 +171,25 @@ func (s *Store) listClosedSegments() (closed []segmentUsage) {
 
 // removeDeadSegments returns the closed segments that may become victims. It pauses, because a filesystem
 // may discard the freed blocks at once, and the log's syncs then wait for the disk.
-func (s *Store) removeDeadSegments(getPolicy policySource) (remaining []segmentUsage, err error) {
-	for _, usage := range s.listClosedSegments() {
+func (s *Store) removeDeadSegments(c *compactor, getPolicy policySource) (remaining []segmentUsage, err error) {
+	for _, usage := range s.listClosedSegments(c.devices) {
 		if usage.liveBytes != 0 {
-			if s.compactor.attempted[usage.id].IsZero() {
+			if c.attempted[usage.id].IsZero() {
 				remaining = append(remaining, usage)
 			}
+			continue
+		}
+		if !usage.isClaimed.CompareAndSwap(false, true) {
 			continue
 		}
 		start := time.Now()
 		remove := func() error { return s.segments.removeSegment(usage.segment) }
 		if err := usage.device.queue.runOperation(kv.PriorityCompaction, remove); err != nil {
+			usage.isClaimed.Store(false)
 			return nil, err
 		}
 		usage.device.forecast.recordProgress(-usage.size.Load(), -usage.size.Load())
-		delete(s.compactor.attempted, usage.id)
+		delete(c.attempted, usage.id)
 		if err := s.pauseAfterWork(start, getPolicy); err != nil {
 			return nil, err
 		}

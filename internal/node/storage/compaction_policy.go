@@ -41,7 +41,7 @@ var (
 // policySource returns the present policy for a device.
 type policySource func(*device) compactionPolicy
 
-// getPauseFactor follows the most urgent device, because one goroutine serves both.
+// getPauseFactor follows the most urgent device, because one compactor serves both.
 func (s *Store) getPauseFactor(getPolicy policySource) int {
 	return min(getPolicy(s.main).pauseFactor, getPolicy(s.getLastDevice()).pauseFactor)
 }
@@ -101,12 +101,12 @@ type round struct {
 }
 
 // planRounds returns at most one round for each device, and resets the forecasts.
-func (s *Store) planRounds(closed []segmentUsage, getPolicy policySource) (rounds []round) {
-	for _, d := range s.devices {
+func (s *Store) planRounds(devices []*device, closed []segmentUsage, getPolicy policySource) (rounds []round) {
+	for _, d := range devices {
 		own := slices.DeleteFunc(slices.Clone(closed), func(usage segmentUsage) bool { return usage.device != d })
 		policy, reclaimableBytes := getPolicy(d), countReclaimableBytes(own)
 		planned, movableBytes := round{}, int64(0)
-		if d != s.getLastDevice() {
+		if d != devices[len(devices)-1] {
 			planned, movableBytes = s.planMigration(own)
 		}
 		if len(planned.victims) == 0 {

@@ -98,6 +98,7 @@ func newAsynchronousOpener(t *testing.T) storeOpener {
 }
 
 func TestPowerCutAtEveryOperationWithAsynchronousSyncs(t *testing.T) {
+	t.Parallel()
 	checkPowerCutAtEveryOperation(t, newAsynchronousOpener(t))
 }
 

@@ -178,7 +178,10 @@ func collectCrashImages(filesystem *crashableFS, unsyncedPercent int, syncedCoun
 	return images
 }
 
-func TestPowerCutAtEveryOperation(t *testing.T) { checkPowerCutAtEveryOperation(t, Open) }
+func TestPowerCutAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	checkPowerCutAtEveryOperation(t, Open)
+}
 
 func checkPowerCutAtEveryOperation(t *testing.T, openStore storeOpener) {
 	for _, unsyncedPercent := range []int{0, 50, 100} {

@@ -148,6 +148,13 @@ func (q *deviceQueue) getUsedTimes() kv.DiskTimes {
 	return q.usedTimes
 }
 
+// isBackgroundStalled reports whether background work is in flight, and has completed nothing for stallTimeout.
+func (q *deviceQueue) isBackgroundStalled() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.background.count > 0 && time.Since(q.background.progressTime) >= q.limits.stallTimeout
+}
+
 // The following methods require the mutex.
 
 func (q *deviceQueue) earnCredit() {

@@ -28,6 +28,7 @@ func TestMemtableCountsAsUsedSpace(t *testing.T) {
 }
 
 func TestFullStoreReclaimsSparseDeletions(t *testing.T) {
+	t.Parallel()
 	options := newTestOptions(vfs.NewMem(), manualLimits)
 	options.Capacity, options.limits.minSegmentSize = 16<<20, 256<<10
 	store, count := openTestStore(t, options), 0
@@ -48,7 +49,7 @@ func TestFullStoreReclaimsSparseDeletions(t *testing.T) {
 		store.Write([]kv.Mutation{{Key: makeFragmentKey(index)}})
 	}
 	require.NoError(t, store.Checkpoint())
-	require.NoError(t, store.compactSegments(store.choosePolicy))
+	require.NoError(t, store.compactSegments(store.compactor, store.choosePolicy))
 	require.Less(t, store.GetUsage().Used, usedBytes*96/100)
 }
 

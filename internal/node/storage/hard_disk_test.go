@@ -32,10 +32,11 @@ func listBlobKeys(blob, stripeCount int) (keys [][]byte) {
 
 // writeInterleavedBlobs stores the fragments of concurrent uploads, and closes their log segment.
 func writeInterleavedBlobs(t *testing.T, store *Store, blobCount, stripeCount int) kvtest.Model {
-	model, generator := kvtest.Model{}, kvtest.NewGenerator(1)
+	// Each fragment has its own offset in random, because generating all of them is slow under the race detector.
+	model, random := kvtest.Model{}, kvtest.NewGenerator(1).GenerateBytes(fullFragmentSize+blobCount*stripeCount)
 	for stripe := range stripeCount {
 		for blob := range blobCount {
-			mutations := []kv.Mutation{{Key: listBlobKeys(blob, stripeCount)[stripe], Value: generator.GenerateBytes(fullFragmentSize)}}
+			mutations := []kv.Mutation{{Key: listBlobKeys(blob, stripeCount)[stripe], Value: random[len(model):][:fullFragmentSize]}}
 			model.Apply(mutations)
 			store.Write(mutations)
 		}
@@ -59,6 +60,7 @@ func getBusyRate(byteCount int64, work harddisk.Counters) float64 {
 }
 
 func TestMigrationWritesLongRunsInKeyOrder(t *testing.T) {
+	t.Parallel()
 	const blobCount, stripeCount = 32, 8
 	store, disk := openOnHardDisk(t)
 	model := writeInterleavedBlobs(t, store, blobCount, stripeCount)
@@ -110,6 +112,7 @@ func TestPreloadStopsAtItsLimitAndSharesNoBuffer(t *testing.T) {
 }
 
 func TestCompactionOfHardDiskKeepsBlobsContiguous(t *testing.T) {
+	t.Parallel()
 	const blobCount, stripeCount = 32, 8
 	store, disk := openOnHardDisk(t)
 	model := writeInterleavedBlobs(t, store, blobCount, stripeCount)
@@ -217,6 +220,7 @@ func TestMigrationKeepsAFragmentWhoseSecondReadDiffers(t *testing.T) {
 
 // The pack has several runs, of which a power cut keeps any part.
 func TestPowerCutDuringALongMigrationLosesNothing(t *testing.T) {
+	t.Parallel()
 	filesystem, limits := newCrashableFS(), manualLimits
 	limits.minSegmentSize = maxSegmentSize
 	var model kvtest.Model

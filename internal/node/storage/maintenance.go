@@ -19,10 +19,9 @@ const (
 
 func (s *Store) startMaintenance() {
 	s.checkpointer.wakeup = make(chan struct{}, 1)
-	s.compactor.wakeup = make(chan struct{}, 1)
+	s.compactor = newCompactor(s.devices, func() bool { return true })
+	s.standby = newCompactor(s.devices[:1], s.isStandbyNeeded)
 	s.filterWakeup = make(chan struct{}, 1)
-	s.compactor.attempted = make(map[segmentID]time.Time)
-	s.compactor.lastPack = s.segments.findLastID(firstPackSegment)
 	s.maintenanceTimer = time.NewTimer(s.options.limits.maintenanceInterval)
 	s.isTimerArmed = true
 	s.sampleIndexSize()
@@ -31,7 +30,10 @@ func (s *Store) startMaintenance() {
 		wait.SendSignal(s.compactor.wakeup)
 	}
 	s.background.Go(s.runCheckpointer)
-	s.background.Go(s.runCompactor)
+	s.background.Go(func() { s.runCompactor(s.compactor) })
+	if s.bulk != nil {
+		s.background.Go(func() { s.runCompactor(s.standby) })
+	}
 	s.background.Go(s.runFilterBuilder)
 }
 
@@ -71,6 +73,7 @@ func (s *Store) runCheckpointer() {
 			return
 		}
 		wait.SendSignal(s.compactor.wakeup)
+		wait.SendSignal(s.standby.wakeup)
 		wait.SendSignal(s.filterWakeup)
 		for s.mustWaitForIndex() && s.sleep(indexStallDelay) == nil {
 		}
@@ -115,15 +118,18 @@ func (s *Store) releaseStalledWriters() {
 	s.memtableFrozen.Broadcast()
 }
 
-func (s *Store) runCompactor() {
+func (s *Store) runCompactor(c *compactor) {
 	for {
 		select {
 		case <-s.closing:
 			return
-		case <-s.compactor.wakeup:
+		case <-c.wakeup:
 		}
-		err := s.compactSegments(s.choosePolicy)
-		s.compactor.lastError.Store(&err)
+		if !c.isNeeded() {
+			continue
+		}
+		err := s.compactSegments(c, s.choosePolicy)
+		c.lastError.Store(&err)
 		if err != nil && !errors.Is(err, errClosed) {
 			s.options.Logger.Warn("segment compaction failed", "error", err)
 		}

@@ -9,7 +9,8 @@ import (
 
 // packWriter writes the packs of one relocation on one device.
 type packWriter struct {
-	store *Store
+	store     *Store
+	compactor *compactor
 	// source has the victims.
 	device, source *device
 	writer         *segmentWriter
@@ -37,9 +38,10 @@ func (p *packWriter) finishIfFull() error {
 
 // appendFragment sets the target of copied.
 func (p *packWriter) appendFragment(copied move, fragment []byte) {
-	if c := &p.store.compactor; p.pack == nil {
-		c.lastPack = c.lastPack.getNext()
-		p.pack, p.frame = &segment{id: c.lastPack, device: p.device}, newFrame(c.lastPack.getStart(), p.frame.data)
+	if p.pack == nil {
+		id := p.store.segments.allocatePackID()
+		p.pack, p.frame = &segment{id: id, device: p.device}, newFrame(id.getStart(), p.frame.data)
+		p.compactor.claimSegment(p.pack)
 	}
 	if !p.store.options.VerifyFragment(copied.key, fragment) {
 		p.pack.hasInvalidFragment.Store(true)

@@ -45,12 +45,12 @@ type relocation struct {
 	bulkReader sequentialReader
 }
 
-func (s *Store) relocateSegments(planned round, getPolicy policySource) error {
+func (s *Store) relocateSegments(c *compactor, planned round, getPolicy policySource) error {
 	r := &relocation{round: planned, store: s, getPolicy: getPolicy, workStart: time.Now()}
 	r.bulkReader.priority = kv.PriorityCompaction
 	for _, d := range s.devices {
 		writer := segmentWriter{segments: s.segments, salt: s.salt}
-		r.packs = append(r.packs, &packWriter{store: s, device: d, source: r.victims[0].device, writer: &writer})
+		r.packs = append(r.packs, &packWriter{store: s, compactor: c, device: d, source: r.victims[0].device, writer: &writer})
 	}
 	err := r.copyVictims()
 	if err == nil {

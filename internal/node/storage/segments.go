@@ -34,6 +34,8 @@ type segment struct {
 	hasOpenFailed atomic.Bool
 	// hasInvalidFragment marks a pack of this process with a fragment that was wrong in an intact frame. A running scan may not cover it.
 	hasInvalidFragment atomic.Bool
+	// isClaimed is set while a compactor writes, empties or removes the segment.
+	isClaimed atomic.Bool
 
 	// mutex is held for reading during I/O on file, and for writing to open or close it.
 	mutex   sync.RWMutex
@@ -59,6 +61,8 @@ type segmentSet struct {
 
 	mutex    sync.RWMutex
 	segments map[segmentID]*segment
+	// lastPack only increases, because reuse of an ID could misdirect a read that is in progress.
+	lastPack segmentID
 }
 
 func (d *directory) getSegmentPath(id segmentID) string {
@@ -97,7 +101,15 @@ func loadSegments(devices []*device) (*segmentSet, error) {
 			return nil, err
 		}
 	}
+	set.lastPack = set.findLastID(firstPackSegment)
 	return set, nil
+}
+
+func (s *segmentSet) allocatePackID() segmentID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastPack = s.lastPack.getNext()
+	return s.lastPack
 }
 
 func (s *segmentSet) loadSegment(loaded *segment) error {

@@ -52,9 +52,9 @@ type Store struct {
 	locationBuffer []location
 	isTimerArmed   bool
 
-	checkpointer checkpointer
-	compactor    compactor
-	filterWakeup chan struct{}
+	checkpointer       checkpointer
+	compactor, standby *compactor
+	filterWakeup       chan struct{}
 	// isQuiet is true if the last maintenance interval had almost no writes.
 	isQuiet          atomic.Bool
 	maintenanceTimer *time.Timer

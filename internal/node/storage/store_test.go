@@ -65,6 +65,7 @@ func writeFragments(store *Store, model kvtest.Model, count, size int) {
 }
 
 func TestConformance(t *testing.T) {
+	t.Parallel()
 	for name, limits := range map[string]limits{"SmallLimits": smallLimits, "DefaultLimits": defaultLimits} {
 		t.Run(name, func(t *testing.T) {
 			kvtest.Run(t, func(t *testing.T) kvtest.Subject {
@@ -149,6 +150,7 @@ func TestBlockedCallbackDoesNotStallAsynchronousCommits(t *testing.T) {
 }
 
 func TestConcurrentCommitsOnRealFilesystem(t *testing.T) {
+	t.Parallel()
 	store := openRealStore(t)
 	var writers sync.WaitGroup
 	for writer := range 4 {
@@ -169,6 +171,7 @@ func TestConcurrentCommitsOnRealFilesystem(t *testing.T) {
 }
 
 func TestBlockedCallbackDoesNotStallWriters(t *testing.T) {
+	t.Parallel()
 	store := openTestStore(t, newTestOptions(vfs.NewMem(), defaultLimits))
 	mutations := []kv.Mutation{{Key: makeFragmentKey(0), Value: make([]byte, 256<<10)}}
 	isBlocked, release := make(chan struct{}), make(chan struct{})
