@@ -16,7 +16,7 @@ const (
 	progressTimeout = 2 * time.Second
 )
 
-// forecast is the space that compaction is about to free. Only the compactors change it, and each corrects the other's lost updates with its next plan.
+// forecast is the space that compaction is about to free. Only the compactors change it, and the next plan corrects a lost update.
 type forecast struct {
 	// roundBytes is what the running round would free if it ended now. totalBytes also covers the further rounds.
 	roundBytes, totalBytes atomic.Int64
