@@ -100,6 +100,9 @@ func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, ou
 		if err := f.confirmCachedName(ctx, n, in.Pid); err != nil {
 			return err
 		}
+		if err := f.refreshScannedDirectory(ctx, n, in.Pid); err != nil {
+			return err
+		}
 		if err := f.refreshIfExpired(ctx, n); err != nil {
 			return err
 		}

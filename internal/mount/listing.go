@@ -7,6 +7,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -28,10 +29,14 @@ type listing struct {
 	earlierNames []fuse.DirEntry
 	// startAfter is the last stored path that was read, without the directory's.
 	startAfter string
+	// firstName is empty unless the listing is a partial one, for stats from that name on.
+	firstName  string
 	isComplete bool
 	digest     tree.ListingDigest
 	// localNames are those of the first page.
 	localNames map[string]bool
+	// openedAt is zero unless page is the first one, which the open has read from then until listedAt, and no request has got it yet.
+	openedAt, listedAt time.Time
 }
 
 type listedName struct {
@@ -47,15 +52,27 @@ func (l *listedName) makeDirEntry(offset uint64) fuse.DirEntry {
 
 func (l *listing) getPageOffset() uint64 { return uint64(len(l.earlierNames)) }
 
+// OpenDir reads the first page in place of the directory's name, if the caller is opendir(3). That passes O_NONBLOCK,
+// which a program that only syncs the directory, or resolves names in it, does not.
 func (f *fileSystem) OpenDir(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, directory *node) error {
-		if err := directory.EnterDirectory(ctx, f.isResolvedByCall(&in.InHeader)); err != nil {
+		l, isResolved := new(listing), f.isResolvedByCall(&in.InHeader)
+		if in.Flags&syscall.O_NONBLOCK != 0 && directory.volume != nil {
+			l.openedAt, isResolved = time.Now(), true
+			f.runLocked(func() { l.rewind(directory) })
+			page, err := f.listFiles(ctx, directory, l, listingPageSize)
+			if err != nil {
+				return err
+			}
+			f.runLocked(func() { l.page, l.listedAt = append(l.page, page...), time.Now() })
+		}
+		if err := directory.EnterDirectory(ctx, isResolved); err != nil {
 			return err
 		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.lastHandleID++
-		out.Fh, f.listingHandles[f.lastHandleID] = f.lastHandleID, new(listing)
+		out.Fh, f.listingHandles[f.lastHandleID] = f.lastHandleID, l
 		return nil
 	})
 }
@@ -75,9 +92,13 @@ func (f *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, o
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if in.Offset == 0 || l.localNames == nil {
-			f.runLocked(func() { l.rewind(directory) })
+			f.runLocked(func() {
+				if !l.hasRecentFirstPage(directory) {
+					l.rewind(directory)
+				}
+			})
 		}
-		if in.Offset < l.getPageOffset() {
+		if l.openedAt = (time.Time{}); in.Offset < l.getPageOffset() {
 			fillEarlierNames(l.earlierNames[in.Offset:], out)
 			return nil
 		}
@@ -92,6 +113,12 @@ func (f *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, o
 		f.runLocked(func() { f.fillListing(directory, l.page[in.Offset-l.getPageOffset():], in.Offset, out) })
 		return nil
 	})
+}
+
+// hasRecentFirstPage reports whether the page of the open may still begin the listing. The caller holds the mutex.
+func (l *listing) hasRecentFirstPage(directory *node) bool {
+	return time.Since(l.openedAt) < tree.CacheTimeout && l.openedAt.After(directory.volume.LockedAt) &&
+		!directory.HasNameChangeSince(l.listedAt)
 }
 
 func (l *listing) rewind(directory *node) {
@@ -113,8 +140,8 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 	var page []listedName
 	if directory.volume == nil {
 		page, err = f.listAllocations(ctx)
-	} else if page, err = f.listFiles(ctx, directory, l, listingPageSize); err == nil && l.isComplete {
-		f.runLocked(func() { directory.RecordListing(l.digest) })
+	} else {
+		page, err = f.listFiles(ctx, directory, l, listingPageSize)
 	}
 	if err == nil {
 		l.isComplete = l.isComplete || directory.volume == nil
@@ -128,7 +155,7 @@ func (f *fileSystem) readNextPage(ctx context.Context, directory *node, l *listi
 
 // listFiles reads the page after l.startAfter. It omits the names that Linux cannot represent, and those that another type has.
 func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing, pageSize int) (page []listedName, err error) {
-	v, startedAt := directory.volume, time.Now()
+	v, startedAt, startAfter := directory.volume, time.Now(), l.startAfter
 	path, answer, err := directory.ReadListing(ctx, history.Query{StartAfter: l.startAfter, Limit: uint32(pageSize)})
 	if err == nil {
 		err = directory.ConfirmDirectory(ctx, answer.Version)
@@ -148,12 +175,20 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing,
 		found := f.tree.ConvertEntry(stored)
 		found.Version, found.ReadAt, l.startAfter = answer.Version, startedAt, stored.Path[len(path):]
 		name := strings.TrimSuffix(l.startAfter, found.Suffix)
-		if !isListed[name] && !l.localNames[name] && tree.CheckName(path, name, 0) == nil && !strings.Contains(name, "\x00") {
+		// The directory "a/" follows "a.b", but the file "a", which would hide it, may precede a partial listing.
+		isOmitted := isListed[name] || l.localNames[name] || name < l.firstName
+		if !isOmitted && tree.CheckName(path, name, 0) == nil && !strings.Contains(name, "\x00") {
 			page, isListed[name] = append(page, listedName{name, found.FileID ^ v.InodeMask, found}), true
 		}
 	}
 	l.digest.AddPage(path, answer, startedAt)
 	l.isComplete = !answer.Truncated
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if l.isComplete && l.firstName == "" {
+		directory.RecordListing(l.digest)
+	}
+	f.addStatPage(directory, &statPage{page, startAfter, l.startAfter, l.isComplete, startedAt})
 	return page, nil
 }
 

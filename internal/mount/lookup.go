@@ -35,6 +35,12 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		var resolvedID uint64
 		lookup := f.traceLookup(header.Pid, parent, name)
 		defer func() { f.endLookup(lookup, resolvedID) }()
+		if f.isAbsenceAssumed(lookup, parent, name) {
+			return f.lookUpSnapshotDirectory(parent, name, out)
+		}
+		if f.lookUpForUnlink(lookup, parent, name, out) {
+			return nil
+		}
 		if isFound, err := f.lookUpInScan(ctx, lookup, parent, name, out); isFound || err != nil {
 			return err
 		}
@@ -48,7 +54,7 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		}); mayHaveEdit {
 			sender = f.threads.findProcess(header)
 		}
-		child, err := f.resolveName(ctx, parent, name, lookup.read, func(child *node) {
+		child, err := f.resolveName(ctx, parent, name, lookup, func(child *node) {
 			resolvedID = child.ID
 			lookup.recordFound(parent, child)
 			if own := parent.findOwnEdit(name, sender); own != nil && child.FileType.IsRegular() {
@@ -72,13 +78,16 @@ func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 }
 
 // resolveName reads a name of parent, and returns its node, which it creates if necessary, or nil. It calls use with the mutex held.
-// started may be nil.
 func (f *fileSystem) resolveName(
-	ctx context.Context, parent *node, name string, started *tree.NameRead, use func(*node),
+	ctx context.Context, parent *node, name string, lookup *tracedLookup, use func(*node),
 ) (child *node, err error) {
 	var isInodeTaken bool
+	started, waitForParent := lookup.read, f.startParentRead(ctx, lookup, parent, name)
 	check := func(found *tree.Entry) (err error) {
-		if err = parent.ConfirmParent(ctx, found); err == nil {
+		if f.threads.recordLookupResult(lookup.threadID, found); !found.IsPresent() {
+			waitForParent()
+		}
+		if err = parent.ConfirmParent(ctx, found, lookup.calledAt); err == nil {
 			isInodeTaken, err = parent.IsInodeTaken(ctx, name, found)
 		}
 		return err
@@ -158,6 +167,7 @@ func (f *fileSystem) refreshName(
 		var isMerged, isRemoved bool
 		merge := func(locked *node) {
 			parent.LookupVersion = max(parent.LookupVersion, found.Version)
+			parent.expireListedName(name)
 			// This mount may have removed the name after the read.
 			if isRemoved = child != nil && parent.getChild(name) == nil && found.Version < parent.RemovalVersion; isRemoved {
 				return

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -89,6 +90,7 @@ func (f *fileSystem) commitNewEntry(ctx context.Context, parent *node, name stri
 		}
 	})
 	if tree.IsNameTaken(err) {
+		f.runLocked(func() { parent.hasHadCollision = true })
 		return syscall.EEXIST
 	}
 	return err
@@ -108,7 +110,7 @@ func (f *fileSystem) createName(
 		f.runLocked(func() {
 			parent.RecordNameChange()
 			n := f.addNode(parent.volume, parent, name, created)
-			if mode.IsDir() {
+			if n.isCreatedHere = mode.IsDir(); n.isCreatedHere {
 				n.RecordEmptyListing()
 			}
 			f.fillEntry(n, out, true)
@@ -149,7 +151,7 @@ func (f *fileSystem) findChild(ctx context.Context, parent *node, name string) (
 		}
 	})
 	if child == nil {
-		child, err = f.resolveName(ctx, parent, name, nil, retain)
+		child, err = f.resolveName(ctx, parent, name, &tracedLookup{calledAt: time.Now()}, retain)
 	}
 	if err == nil && child == nil {
 		return nil, syscall.ENOENT
@@ -191,30 +193,51 @@ func (f *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, 
 	})
 }
 
+// deleteFile first requires the version that n has, also without a base. The kernel or lookUpForUnlink may have used an old name,
+// and a later rename must know which version was deleted.
 func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fuse.InHeader) error {
 	if err := f.keepDirectory(ctx, parent, n); err != nil {
 		return err
 	}
-	v, sender := n.volume, f.threads.findProcess(header)
-	for checksBase := true; ; checksBase = false {
+	v, sender, deleted := n.volume, f.threads.findProcess(header), &n.Entry
+	for checksBase := true; ; {
 		var path string
+		var isAssumed bool
 		err := f.commitInDirectories(ctx, []*node{parent}, tree.SharedWeight, func(m *engine.Mutation) {
 			var base tree.Stamp
 			if path = n.GetPath(); checksBase {
-				base = v.bases.FindRemovalBase(path, sender, &n.Entry)
+				base = v.bases.FindRemovalBase(path, sender, deleted)
+			}
+			if isAssumed = checksBase && base == (tree.Stamp{}) && deleted == &n.Entry; isAssumed {
+				base = deleted.Stamp
 			}
 			m.AddCondition(base.MakeCondition(path))
 			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})
 		}, func(result *history.Result) {
-			v.bases.RecordDeletion(path, sender, &n.Entry, result.Version)
+			v.bases.RecordDeletion(path, sender, deleted, result.Version)
 			n.MarkRemoved(result)
 		})
 		if errors.Is(err, engine.ErrPathAbsent) {
+			// The kernel's repetition must read the name.
+			f.runLocked(func() {
+				if n.isUnusedFile() {
+					n.DetachFromParent()
+				}
+			})
 			return n.ExplainAbsence(ctx)
 		}
 		if !errors.Is(err, engine.ErrConditionFailed) {
 			return err
 		}
+		if isAssumed {
+			current, err := n.ReadOwnName(ctx)
+			if err != nil {
+				return err
+			}
+			deleted = &current
+			continue
+		}
+		checksBase = false
 		if state, err := v.ReadState(ctx); err != nil {
 			return err
 		} else if !state.Settings.LastWriterWins {

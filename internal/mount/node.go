@@ -44,6 +44,10 @@ type node struct {
 	creation *bases.Origin
 	// frames follows the opens of the files in the directory.
 	frames frames.Sequences
+	// pages are the listings of the directory from the last tree.CacheTimeout, in the order of their arrival.
+	pages []*statPage
+	// isCreatedHere means that this mount has made the directory, and hasHadCollision that a creation in it has found its name taken.
+	isCreatedHere, hasHadCollision bool
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.
 	hasOutdatedPages bool
 	// hasAdoptedVersion means that the node has ever taken another mount's version, or has had a branch.

@@ -86,6 +86,7 @@ func (f *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fus
 func (f *fileSystem) openFile(ctx context.Context, header *fuse.InHeader, flags uint32, out *fuse.OpenOut) error {
 	n, mask, opener := f.getNode(header.NodeId), getAccessMask(flags), f.threads.findProcess(header)
 	isResolvedByCall := f.isResolvedByCall(header)
+	f.threads.UpdateThread(header.Pid, func(sender *thread) { sender.scan.recordOpen() })
 	if mask&fuse.W_OK != 0 {
 		if err := n.volume.checkWriteGrant(ctx); err != nil {
 			return err
@@ -219,10 +220,12 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		if err := f.refreshQuota(ctx, parent.volume); err != nil {
 			return err
 		}
-		var lookupVersion uint64
-		f.runLocked(func() { lookupVersion = parent.LookupVersion })
-		if err := parent.ConfirmDirectory(ctx, lookupVersion); err != nil {
-			return err
+		// A commit confirms the directory itself.
+		isCommitted := in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0
+		if !isCommitted {
+			if err := parent.ConfirmCreation(ctx); err != nil {
+				return err
+			}
 		}
 		created, opener, startedAt := tree.MakeNewEntry(fs.FileMode(in.Mode).Perm()), f.threads.findProcess(&in.InHeader), time.Now()
 		var inheritedFailure syscall.Errno
@@ -231,7 +234,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 				inheritedFailure = parent.volume.bases.FindLostChange(parent.GetPath()+name, opener.UserID, tree.Stamp{})
 			})
 		}
-		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {
+		if isCommitted {
 			err := f.commitNewEntry(ctx, parent, name, &created, nil)
 			if errors.Is(err, syscall.EEXIST) && in.Flags&syscall.O_EXCL == 0 {
 				f.expectReopening(in.Pid, parent)

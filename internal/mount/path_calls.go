@@ -31,6 +31,8 @@ type pathCall struct {
 	// callCount is thread.callCount at that lookup, which has found resolvedID by a read, at repliedAt.
 	callCount, resolvedID uint64
 	repliedAt             time.Time
+	// tracedAt is the time of its first lookup.
+	tracedAt time.Time
 }
 
 // tracedLookup is a lookup by the thread with threadID. call is nil if the mount cannot trace that.
@@ -40,6 +42,8 @@ type tracedLookup struct {
 	// read is nil unless it has begun. names are the remainder of the path, from the one of the lookup on.
 	read  *tree.NameRead
 	names []string
+	// calledAt is the earliest time that is known to be within the system call.
+	calledAt time.Time
 }
 
 // takePathCall returns the call of the thread's last lookup, or nil, and whether the present request comes directly after that.
@@ -53,7 +57,7 @@ func (f *fileSystem) takePathCall(threadID uint32) (call *pathCall, isNext bool)
 
 // traceLookup continues or begins the call of a lookup. The caller must call endLookup.
 func (f *fileSystem) traceLookup(threadID uint32, parent *node, name string) *tracedLookup {
-	lookup := &tracedLookup{threadID: threadID}
+	lookup := &tracedLookup{threadID: threadID, calledAt: time.Now()}
 	if threadID == 0 || f.server.KernelSettings().Minor < minTracingProtocol {
 		return lookup
 	}
@@ -63,7 +67,7 @@ func (f *fileSystem) traceLookup(threadID uint32, parent *node, name string) *tr
 	defer f.mutex.Unlock()
 	if isNext && previous.PathCall == traced {
 		if lookup.read = previous.reads.TakeRead(parent.Node, name); lookup.read != nil {
-			lookup.call = previous
+			lookup.call, lookup.calledAt = previous, previous.tracedAt
 			return lookup
 		}
 	}
@@ -71,7 +75,7 @@ func (f *fileSystem) traceLookup(threadID uint32, parent *node, name string) *tr
 		previous.reads.Cancel()
 	}
 	if isKnown {
-		lookup.call, lookup.names = &pathCall{PathCall: traced}, findRemainingNames(traced.Path, parent.Name, name)
+		lookup.call, lookup.names = &pathCall{PathCall: traced, tracedAt: lookup.calledAt}, findRemainingNames(traced.Path, parent.Name, name)
 	}
 	if isKnown && lookup.names == nil {
 		lookup.names = findRemainingNames(traced.TargetPath, parent.Name, name)

@@ -4,11 +4,10 @@ package mount
 
 import (
 	"context"
-	"io/fs"
+	"errors"
 	"math"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,7 +17,7 @@ import (
 )
 
 // An editor needs a current stat, and ls, du and git need thousands. A thread that asks about many files in the order of their paths
-// gets their attributes from a page of the directory's listing, which one read renews after tree.CacheTimeout.
+// gets their attributes from a page of the directory's listing (stat_pages.go), which one read renews after tree.CacheTimeout.
 
 const (
 	// maxExactStats is the number of files whose stats by one thread get a read of their own within tree.CacheTimeout.
@@ -27,6 +26,8 @@ const (
 	minScanLength = 4
 	// A page has pageSizeFactor times as many names as its scan has had so far.
 	pageSizeFactor = 16
+	// maxWholePageSize is the number of names up to which a directory is read whole for stats in any order.
+	maxWholePageSize = 200
 	// slowPagePenalty is the number of stats without a page after one has expired before its arrival, so that overload adds little work.
 	slowPagePenalty = 32
 )
@@ -41,15 +42,9 @@ type statScan struct {
 	// The last length paths were ascending and present, up to lastPath.
 	lastPath string
 	length   int
-	// pages has the last one of each directory on the way to lastPath, from the outermost on.
-	pages []*statPage
-}
-
-// statPage has the entries of directory from one name on.
-type statPage struct {
-	directory *node
-	path      string
-	entries   map[string]*tree.Entry
+	// The last pathOpenCount opens with O_PATH were of ascending paths, up to lastOpenedPath, and no other open has followed them.
+	lastOpenedPath string
+	pathOpenCount  int
 }
 
 // countStat reports whether the stat of path needs a read of its own.
@@ -58,7 +53,7 @@ func (s *statScan) countStat(path string, now time.Time) (isExact bool) {
 		s.exactPaths, s.startedAt, s.isExceeded, s.wasExceeded = nil, now, false, s.isExceeded && age < 2*tree.CacheTimeout
 	}
 	if path < s.lastPath {
-		s.length = 0
+		s.length = min(s.length, 0)
 	}
 	if path != s.lastPath {
 		s.lastPath, s.length = path, s.length+1
@@ -72,7 +67,24 @@ func (s *statScan) countStat(path string, now time.Time) (isExact bool) {
 }
 
 // recordAbsence ends a scan, because a search for names that are mostly absent would pay for both a page and a read.
-func (s *statScan) recordAbsence() { s.length, s.pages = 0, nil }
+func (s *statScan) recordAbsence() { s.length = min(s.length, 0) }
+
+// countPathOpen reports whether an open of path with O_PATH counts as a stat. Samba opens each listed name so. If a thread
+// then opens the file through that descriptor, an outdated inode would make it fail, so a thread that opens files does not scan.
+func (s *statScan) countPathOpen(path string) (isStat bool) {
+	if path <= s.lastOpenedPath {
+		s.pathOpenCount = 0
+	}
+	s.lastOpenedPath, s.pathOpenCount = path, s.pathOpenCount+1
+	return s.pathOpenCount > maxExactStats
+}
+
+func (s *statScan) recordOpen() { s.pathOpenCount = 0 }
+
+// isScanning reports whether the last stat has needed no read of its own, and was recent.
+func (s *statScan) isScanning(now time.Time) bool {
+	return (s.isExceeded || s.wasExceeded) && now.Sub(s.startedAt) < 2*tree.CacheTimeout && s.length >= 0
+}
 
 // excludeWait keeps a distant cluster from making a scan look slow. The thread has waited for a read since startedAt.
 func (t *threadTable) excludeWait(threadID uint32, startedAt time.Time) {
@@ -93,77 +105,72 @@ func (t *threadTable) countExactStat(threadID uint32, path string, nodeID uint64
 func (f *fileSystem) lookUpInScan(
 	ctx context.Context, lookup *tracedLookup, parent *node, name string, out *fuse.EntryOut,
 ) (isFound bool, _ error) {
-	if len(lookup.names) != 1 || lookup.call.Kind != procfs.CallStat || path.Base(lookup.call.Path) != name {
+	if len(lookup.names) != 1 || path.Base(lookup.call.Path) != name {
 		return false, nil
 	}
 	var parentPath string
 	f.runLocked(func() { parentPath = parent.GetPath() })
-	var page *statPage
-	var isExact bool
-	var length int
+	isExact, length := true, 0
 	f.threads.UpdateThread(lookup.threadID, func(sender *thread) {
-		s := &sender.scan
-		isExact, length = s.countStat(parentPath+name, time.Now()) || sender.repeatedStat != reopening{}, s.length
-		s.pages = slices.DeleteFunc(s.pages, func(kept *statPage) bool { return isExact || !strings.HasPrefix(parentPath, kept.path) })
-		if index := slices.IndexFunc(s.pages, func(kept *statPage) bool { return kept.directory == parent }); index >= 0 {
-			page = s.pages[index]
+		s, kind := &sender.scan, lookup.call.Kind
+		if kind == procfs.CallStat || kind == procfs.CallOpenPath && s.countPathOpen(parentPath+name) {
+			isExact, length = s.countStat(parentPath+name, time.Now()) || sender.repeatedStat != reopening{}, s.length
 		}
 	})
-	if isExact || f.fillFromPage(page, name, out) {
-		return !isExact, nil
-	}
-	// Another page would not serve a name that a recent one has not served, such as a link.
-	if length < minScanLength || page != nil && page.entries[name] != nil && page.entries[name].GetRemainingTimeout() > 0 {
+	if isExact {
 		return false, nil
 	}
-	startedAt := time.Now()
-	defer f.threads.excludeWait(lookup.threadID, startedAt)
-	page, err := f.readStatPage(ctx, parent, name, min(length*pageSizeFactor, listingPageSize))
-	if err != nil {
+	var isCovered, isSmall bool
+	f.runLocked(func() {
+		isFound, isCovered = f.fillFromPages(parent, name, out)
+		isSmall = length >= 0 && parent.getChild(name) != nil && parent.WasListedWithAtMost(maxWholePageSize)
+	})
+	// Another page would not serve a name that a recent one has not served, such as a link.
+	if isFound || isCovered || length < minScanLength && !isSmall {
+		return isFound, nil
+	}
+	firstName, size := name, min(length*pageSizeFactor, listingPageSize)
+	if isSmall {
+		firstName, size = "", 2*maxWholePageSize
+	}
+	if err := f.readStatPage(ctx, lookup.threadID, parent, firstName, size); err != nil {
 		return false, err
 	}
-	page.path = parentPath
-	f.threads.UpdateThread(lookup.threadID, func(sender *thread) {
-		sender.scan.pages = append(slices.DeleteFunc(sender.scan.pages, func(kept *statPage) bool { return kept.path == parentPath }), page)
-		if time.Since(startedAt) > tree.CacheTimeout {
-			sender.scan.length = -slowPagePenalty
-		}
+	f.runLocked(func() { isFound, _ = f.fillFromPages(parent, name, out) })
+	return isFound, nil
+}
+
+// refreshScannedDirectory precedes a stat of n. If that needs a read of a small directory, and its thread scans,
+// one page serves the directory, the comparison, and the stats in it that follow.
+func (f *fileSystem) refreshScannedDirectory(ctx context.Context, n *node, threadID uint32) error {
+	var isNeeded bool
+	f.runLocked(func() {
+		isSmall := n.IsSubdirectory() && n.IsAttached() && n.WasListedWithAtMost(maxWholePageSize)
+		isNeeded = isSmall && (n.getRemainingTimeout() == 0 || n.NeedsComparison())
 	})
-	return f.fillFromPage(page, name, out), nil
+	if isNeeded {
+		f.threads.UpdateThread(threadID, func(sender *thread) { isNeeded = sender.scan.isScanning(time.Now()) })
+	}
+	if !isNeeded {
+		return nil
+	}
+	// The stat has its own rule for a directory that has lost its name.
+	if err := f.readStatPage(ctx, threadID, n, "", 2*maxWholePageSize); !errors.Is(err, tree.ErrOutdatedNode) {
+		return err
+	}
+	return nil
 }
 
-func (f *fileSystem) readStatPage(ctx context.Context, directory *node, firstName string, size int) (*statPage, error) {
-	last := len(firstName) - 1
-	l := listing{startAfter: firstName[:last] + string([]byte{firstName[last] - 1, math.MaxUint8})}
-	names, err := f.listFiles(ctx, directory, &l, size)
-	page := &statPage{directory: directory, entries: make(map[string]*tree.Entry, len(names))}
-	for i := range names {
-		// The directory "a/" follows "a.b", but the file "a", which would hide it, precedes the page.
-		if names[i].name >= firstName {
-			page.entries[names[i].name] = &names[i].entry
-		}
+// readStatPage adds a page of up to size names from firstName on to directory. The thread with threadID waits for it.
+func (f *fileSystem) readStatPage(ctx context.Context, threadID uint32, directory *node, firstName string, size int) error {
+	l, startedAt := listing{firstName: firstName}, time.Now()
+	defer f.threads.excludeWait(threadID, startedAt)
+	if last := len(firstName) - 1; last >= 0 {
+		l.startAfter = firstName[:last] + string([]byte{firstName[last] - 1, math.MaxUint8})
 	}
-	return page, err
-}
-
-// fillFromPage reports whether page, which may be nil, has a recent entry for name. A link needs its content.
-func (f *fileSystem) fillFromPage(page *statPage, name string, out *fuse.EntryOut) (isFound bool) {
-	if page == nil || page.entries[name] == nil {
-		return false
+	_, err := f.listFiles(ctx, directory, &l, size)
+	if time.Since(startedAt) > tree.CacheTimeout {
+		f.threads.UpdateThread(threadID, func(sender *thread) { sender.scan.length = -slowPagePenalty })
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	found := page.entries[name]
-	if found.FileType == fs.ModeSymlink || found.ReadAt.Before(page.directory.volume.LockedAt) {
-		return false
-	}
-	// The process may have unsaved content in a file that has lost the name.
-	if slices.ContainsFunc(page.directory.DetachedFiles, func(detached *tree.Node) bool { return detached.Name == name }) {
-		return false
-	}
-	child := f.mergeListedName(page.directory, name, found)
-	if child != nil {
-		f.fillEntry(child, out, child.FileType.IsDir())
-	}
-	return child != nil
+	return err
 }

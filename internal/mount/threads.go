@@ -15,6 +15,10 @@ type thread struct {
 	// pathCall is nil unless the call of the last lookup may continue.
 	pathCall *pathCall
 	scan     statScan
+	// missVersion is the version at which the last lookup has found its name absent, or 0.
+	// isMissChanging means that the lookup before it had found the same at another version.
+	missVersion    uint64
+	isMissChanging bool
 	// refusedOpcode, unless 0, is that of a call with a conflict, whose repetition has not arrived yet.
 	refusedOpcode uint32
 	// callCount is the number of requests that cannot be a part of a write.

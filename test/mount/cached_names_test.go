@@ -33,7 +33,9 @@ var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"LockExpiresRemovedNames": testLockExpiresRemovedNames, "OpenBesideChangeOfMode": testOpenBesideChangeOfMode,
 	"CopyAfterAppendsOfTwoMounts": testCopyAfterAppendsOfTwoMounts, "RepeatedCallReadsAgain": testRepeatedCallReadsAgain,
 	"OpenAfterScanIsCurrent": testOpenAfterScanIsCurrent, "ChangeAboveKnownDirectory": testChangeAboveKnownDirectory,
-	"ScanKeepsDirectoryHidden": testScanKeepsDirectoryHidden,
+	"ScanKeepsDirectoryHidden": testScanKeepsDirectoryHidden, "DeletionOfListedNameBeforeRename": testDeletionOfListedNameBeforeRename,
+	"CreationThroughLink": testCreationThroughLink, "RemovalOfLookedUpName": testRemovalOfLookedUpName,
+	"ChangeBeforeFirstPage": testChangeBeforeFirstPage, "ReopeningAfterScan": testReopeningAfterScan,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -410,4 +412,90 @@ func testChangeAboveKnownDirectory(t *testing.T, f *fixture) {
 	readAfterExpiry("first")
 	require.NotEqual(t, inode, f.first.statFile("a").Ino)
 	f.first.requireFile("a/b/sibling", "other")
+}
+
+// See journal/bugs/mount-deletion-of-cached-name-hides-overlap.md.
+func testDeletionOfListedNameBeforeRename(t *testing.T, f *fixture) {
+	f.PutFile("file", []byte("original"))
+	f.first.writeFile("file.new", "ours")
+	f.first.listNames(".")
+	f.second.writeFile("file", "theirs")
+	require.NoError(t, unix.Unlink(f.first.getPath("file")))
+	require.ErrorIs(t, unix.Rename(f.first.getPath("file.new"), f.first.getPath("file")), unix.ESTALE)
+	f.RequireFile("file", []byte("theirs"))
+}
+
+// testCreationThroughLink has a link whose target leads through a directory with the name of the new file.
+func testCreationThroughLink(t *testing.T, f *fixture) {
+	f.second.requireScript("mkdir -p shots/take/take; ln -s shots/take/take current")
+	require.NoError(t, f.first.openFile("current/take", os.O_WRONLY|os.O_CREATE|os.O_EXCL).Close())
+	f.RequireFile("shots/take/take/take", nil)
+}
+
+func testRemovalOfLookedUpName(t *testing.T, f *fixture) {
+	for index, change := range []struct {
+		script   string
+		expected error
+	}{
+		{"printf new >$name", nil}, {"rm $name", unix.ENOENT}, {"ln -sf target $name", nil}, {"rm $name; mkdir $name", unix.EISDIR},
+	} {
+		name := fmt.Sprint("file-", index)
+		f.PutFile(name, nil)
+		f.first.statFile(name)
+		f.second.requireScript("name=" + name + "; " + change.script)
+		require.Equal(t, change.expected, unix.Unlink(f.first.getPath(name)), change.script)
+	}
+	require.Equal(t, []string{"file-3"}, f.second.listNames("."))
+}
+
+// testChangeBeforeFirstPage changes a directory after an open that has read its first page.
+func testChangeBeforeFirstPage(t *testing.T, f *fixture) {
+	f.PutFile("lock", nil)
+	lock := f.first.openFile("lock", os.O_RDONLY)
+	for name, change := range map[string]func(path string){
+		"own": func(path string) { f.first.writeFile(path, "new") },
+		"locked": func(path string) {
+			f.PutFile(path, nil)
+			require.NoError(t, cmp.Or(lockFile(lock, unix.LOCK_SH), lockFile(lock, unix.LOCK_UN)))
+		},
+	} {
+		f.PutFile(name+"/", nil)
+		directory := f.first.openFile(name, unix.O_DIRECTORY|unix.O_NONBLOCK)
+		requireNames := func(expected ...string) {
+			_, seekErr := directory.Seek(0, io.SeekStart)
+			names, err := directory.Readdirnames(0)
+			require.NoError(t, cmp.Or(seekErr, err))
+			require.Equal(t, expected, names, name)
+		}
+		change(name + "/first")
+		requireNames("first")
+		f.PutFile(name+"/second", nil)
+		requireNames("first", "second")
+	}
+}
+
+// testReopeningAfterScan acts as Samba does for a listing and then a download, of a file that was replaced in between.
+func testReopeningAfterScan(t *testing.T, f *fixture) {
+	const fileCount = 40
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	openPath := func(index int) int {
+		descriptor, err := unix.Open(f.first.getPath(fmt.Sprintf("%02d", index)), unix.O_PATH|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, unix.Close(descriptor)) })
+		return descriptor
+	}
+	for index := range fileCount {
+		f.PutFile(fmt.Sprintf("%02d", index), nil)
+	}
+	for index := range fileCount {
+		openPath(index)
+	}
+	// The first download begins another sequence, and each later one follows an open.
+	for index := range fileCount {
+		f.PutFile(fmt.Sprintf("%02d", index), []byte("replaced"))
+		content, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", openPath(index)))
+		require.NoError(t, err)
+		require.Equal(t, "replaced", string(content))
+	}
 }

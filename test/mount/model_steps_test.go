@@ -35,7 +35,7 @@ func (m *model) runStep() {
 			m.appendRecord, m.beginAppend, m.beginAppend, m.beginMapping, m.beginLockedEdit, m.beginLockedEdit, m.beginLockedEdit,
 			m.beginRemovalInDirectory, m.removeFile, m.renameFile, m.renameDirectory, m.injectFault,
 			m.beginOtherLocks, m.beginOtherLocks, m.saveWithBackups, m.saveWithBackups, m.saveBesidePreview, m.saveAfterDeletion,
-			m.readAfterLookup, m.readAfterLookup,
+			m.readAfterLookup, m.readAfterLookup, m.changeDuringScan, m.createTakenName,
 		}
 		steps[m.random.IntN(len(steps))](w, m.drawPath())
 	}
@@ -178,6 +178,33 @@ func (m *model) readAfterLookup(w *worker, path string) {
 	m.requireCall(w, workerCall{Name: "close"})
 }
 
+// changeDuringScan lets w stat enough names to get the attributes of a listing. That must hide no file, and outdate no other call.
+func (m *model) changeDuringScan(w *worker, path string) {
+	const scanLength = 17
+	if !m.isFree(w, path) {
+		return
+	}
+	for index := range scanLength {
+		require.Equal(m.T, syscall.ENOENT, m.runCall(w, workerCall{Name: "stat", Path: fmt.Sprint(path, "-", index)}).Errno)
+	}
+	m.listDirectory(w, path)
+	m.evictNames(w)
+	m.runOnOtherMount(w, path, m.appendRecord, m.overwriteFile, m.saveByRename, m.removeFile)
+	if errno := m.runCall(w, workerCall{Name: "stat", Path: path}).Errno; m.files[path] != nil {
+		require.Zero(m.T, errno)
+	}
+	steps := []func(*worker, string){m.readFile, m.overwriteFile, m.removeFile, m.listDirectory}
+	steps[m.random.IntN(len(steps))](w, path)
+}
+
+// createTakenName creates a file exclusively, of which the mount may have no node.
+func (m *model) createTakenName(w *worker, path string) {
+	if m.files[path] != nil && m.isFree(w, path) {
+		m.evictNames(w)
+		require.Equal(m.T, syscall.EEXIST, m.runCall(w, workerCall{Name: "open", Path: path, Flags: os.O_WRONLY | os.O_CREATE | os.O_EXCL}).Errno)
+	}
+}
+
 func (m *model) evictNames(w *worker) {
 	m.trace = append(m.trace, w.name+": eviction")
 	require.NoError(m.T, unix.Mount("", m.mounts[w.mountIndex].directory, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
@@ -186,7 +213,7 @@ func (m *model) evictNames(w *worker) {
 // listDirectory also lets the kernel cache the names and sizes.
 func (m *model) listDirectory(w *worker, path string) {
 	directory := filepath.Dir(path)
-	listed := m.requireCall(w, workerCall{Name: "list", Path: directory}).Names
+	listed := m.requireCall(w, workerCall{Name: "list", Path: directory, Flags: []int{0, unix.O_NONBLOCK}[m.random.IntN(2)]}).Names
 	require.Subset(m.T, fileNames, listed)
 	for _, name := range fileNames {
 		if path := directory + "/" + name; m.isFree(w, path) {

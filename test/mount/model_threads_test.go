@@ -140,6 +140,11 @@ func (m *model) saveAfterDeletion(w *worker, _ string) {
 		return
 	}
 	path, content := fmt.Sprint("export-", len(m.trace)), m.drawContent(100)
+	// The mount may know the name with an earlier version.
+	if m.random.IntN(2) == 0 {
+		m.PutFile(path, []byte("earlier"))
+		m.requireCall(w, workerCall{Name: "stat", Path: path})
+	}
 	temporaryPath := m.requireTemporaryFile(w, path, content)
 	m.trace = append(m.trace, "client: put "+path)
 	m.PutFile(path, []byte("theirs"))

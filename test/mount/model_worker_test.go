@@ -154,17 +154,25 @@ func (w *workerFile) runCall(call *workerCall) (reply workerReply, err error) {
 		err = unix.Unlink(call.Path)
 	case "unlinkat":
 		err = unix.Unlinkat(int(w.Fd()), call.Target, 0)
+	case "stat":
+		err = unix.Stat(call.Path, new(unix.Stat_t))
 	case "list":
-		var entries []os.DirEntry
-		entries, err = os.ReadDir(call.Path)
-		for _, entry := range entries {
-			reply.Names = append(reply.Names, entry.Name())
-		}
+		reply.Names, err = listWithFlags(call.Path, call.Flags)
 	default:
 		err = errors.ErrUnsupported
 	}
 	reply.Data = string(data)
 	return reply, err
+}
+
+// listWithFlags takes O_NONBLOCK to open the directory as opendir(3) does.
+func listWithFlags(path string, flags int) ([]string, error) {
+	directory, err := openWithoutStat(path, unix.O_DIRECTORY|unix.O_CLOEXEC|flags)
+	if err != nil {
+		return nil, err
+	}
+	names, err := directory.Readdirnames(0)
+	return names, cmp.Or(err, directory.Close())
 }
 
 // openWithoutStat omits the fstat of os.OpenFile, which would correct an outdated size in the kernel.

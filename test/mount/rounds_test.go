@@ -5,6 +5,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -89,18 +90,25 @@ func TestRounds(t *testing.T) {
 		})
 	}
 	require.NoError(t, puts.Wait())
+	f.PutFile(prefix+"old", nil)
 	f.PutFile(prefix+"cut.edl", []byte("first"))
 	f.Cluster.WaitHealthy()
 	directory, meter := startMeteredMount(t, f)
 	path := filepath.Join(directory, prefix, "cut.edl")
+	// A page expires after a second, so a stalled operation may take roundsPerSecond more for each.
+	measureRounds := func(name string, expected, roundsPerSecond int, operation func()) traffic.Counts {
+		t.Helper()
+		startedAt := time.Now()
+		counts := meter.Measure(operation)
+		t.Logf("%s: %v", name, counts)
+		require.LessOrEqual(t, countRounds(counts), expected+roundsPerSecond*int(time.Since(startedAt).Seconds()), "%s: %v", name, counts)
+		return counts
+	}
 	requireRounds := func(name string, expected int, operation func()) traffic.Counts {
 		t.Helper()
 		// The kernel's names expire.
 		time.Sleep(tree.CacheTimeout + 100*time.Millisecond)
-		counts := meter.Measure(operation)
-		t.Logf("%s: %v", name, counts)
-		require.LessOrEqual(t, countRounds(counts), expected, "%s: %v", name, counts)
-		return counts
+		return measureRounds(name, expected, 0, operation)
 	}
 	readFile := func(expected string) func() {
 		return func() {
@@ -134,4 +142,58 @@ func TestRounds(t *testing.T) {
 			require.NoError(t, statWithoutRefresh(fmt.Sprintf("%s/frames/%04d.exr", directory, index)))
 		}
 	})
+	frames, err := unix.Open(directory+"/frames", unix.O_PATH|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Close(frames)) }()
+	measureRounds("O_PATH open of each file, as by Samba", fileCount/4, 20, func() {
+		for index := range fileCount {
+			require.NoError(t, openInDirectory(frames, fmt.Sprintf("%04d.exr", index), unix.O_PATH, ""))
+		}
+	})
+
+	// Each of these follows a commit, as in a busy allocation. That of another machine would also take the ballot.
+	for _, call := range []struct {
+		name                      string
+		expected, roundsPerSecond int
+		run                       func() error
+	}{
+		{"new file", 2, 0, func() error { return openInDirectory(parent, "new", unix.O_WRONLY|unix.O_CREAT, "content") }},
+		{"exclusive creation", 2, 0, func() error { return openInDirectory(parent, "tar", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, "content") }},
+		{"opendir and listing", 1, 1, func() error {
+			_, err := listWithFlags(fmt.Sprint("/proc/self/fd/", parent), unix.O_NONBLOCK)
+			return err
+		}},
+		{"first absent name", 2, 0, func() error { return requireAbsence(parent, "1.so") }},
+		{"second absent name", 2, 0, func() error { return requireAbsence(parent, "2.so") }},
+		{"further absent name", 1, 0, func() error { return requireAbsence(parent, "3.so") }},
+	} {
+		var otherThread errgroup.Group
+		otherThread.Go(func() error { return writeWithoutStat(directory+"/other", call.name) })
+		require.NoError(t, otherThread.Wait())
+		measureRounds(call.name, call.expected, call.roundsPerSecond, func() { require.NoError(t, call.run()) })
+	}
+	// The descriptor keeps the kernel from forgetting the file.
+	deleted, err := unix.Openat(parent, "old", unix.O_PATH|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Close(deleted)) }()
+	requireRounds("unlink of a known name", 1, func() { require.NoError(t, unix.Unlinkat(parent, "old", 0)) })
+}
+
+// openInDirectory writes any content to the file, and closes it.
+func openInDirectory(directory int, name string, flags int, content string) error {
+	descriptor, err := unix.Openat(directory, name, flags|unix.O_CLOEXEC, 0o644)
+	if err != nil {
+		return err
+	}
+	if content != "" {
+		_, err = unix.Write(descriptor, []byte(content))
+	}
+	return cmp.Or(err, unix.Close(descriptor))
+}
+
+func requireAbsence(directory int, name string) error {
+	if err := openInDirectory(directory, name, unix.O_RDONLY, ""); !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("open of %s: expected ENOENT, and got %w", name, err)
+	}
+	return nil
 }

@@ -52,6 +52,11 @@ func (n *Node) ListIdentifyingDirectories() (directories []*Node) {
 // ConfirmDirectory returns ErrOutdatedNode if something else has taken the path of n. It reads nothing if that was ruled out
 // at minVersion or later. A rename writes all files that it moves, so for one file, minVersion need only be that file's version.
 func (n *Node) ConfirmDirectory(ctx context.Context, minVersion uint64) error {
+	return n.confirmDirectorySince(ctx, minVersion, time.Time{})
+}
+
+// confirmDirectorySince is ConfirmDirectory that also accepts a read which began after since, unless that is zero.
+func (n *Node) confirmDirectorySince(ctx context.Context, minVersion uint64, since time.Time) error {
 	if n.volume == nil {
 		return nil
 	}
@@ -61,7 +66,8 @@ func (n *Node) ConfirmDirectory(ctx context.Context, minVersion uint64) error {
 		readCount := len(isRead)
 		n.tree.runLocked(func() {
 			for _, ancestor := range n.ListIdentifyingDirectories() {
-				if ancestor.Entry.Version < minVersion && !isRead[ancestor] {
+				isRecent := !since.IsZero() && ancestor.Entry.ReadAt.After(since)
+				if ancestor.Entry.Version < minVersion && !isRecent && !isRead[ancestor] {
 					isRead[ancestor] = true
 					reads.Go(func() error { return ancestor.refreshDirectory(ctx) })
 				}
@@ -73,16 +79,36 @@ func (n *Node) ConfirmDirectory(ctx context.Context, minVersion uint64) error {
 	}
 }
 
-// ConfirmParent is ConfirmDirectory for what a lookup has found.
-func (n *Node) ConfirmParent(ctx context.Context, found *Entry) error {
+// ReadDirectorySince reads what ConfirmParent needs for an absent name, beside the read of that name. ConfirmParent repeats a failure.
+func (n *Node) ReadDirectorySince(ctx context.Context, calledAt time.Time) {
+	_ = n.confirmDirectorySince(ctx, CurrentVersion, calledAt)
+}
+
+// ConfirmCreation precedes a creation in n that commits nothing. The kernel has held the lock of n since the lookup of that name.
+func (n *Node) ConfirmCreation(ctx context.Context) error {
+	var version uint64
+	var calledAt time.Time
+	n.tree.runLocked(func() { version, calledAt = n.LookupVersion, n.absenceCalledAt })
+	return n.confirmDirectorySince(ctx, version, calledAt)
+}
+
+// ConfirmParent is ConfirmDirectory for what a lookup has found, whose system call began before calledAt.
+//
+// An absent name needs only that n had its path at some time during the call. If another directory has taken it before the read
+// of the name, the absence is right for the path, and a new file goes where one that was open during that change would.
+func (n *Node) ConfirmParent(ctx context.Context, found *Entry, calledAt time.Time) error {
 	if found.IsStored() {
 		if err := n.ConfirmDirectory(ctx, found.FileVersion); err != nil {
 			return err
 		}
 		return n.ConfirmUnmarkedDirectories(ctx, found.FileVersion)
 	}
-	err := n.ConfirmDirectory(ctx, found.Version)
-	if found.IsPresent() || !errors.Is(err, ErrOutdatedNode) {
+	if found.IsPresent() {
+		return n.ConfirmDirectory(ctx, found.Version)
+	}
+	n.tree.runLocked(func() { n.absenceCalledAt = calledAt })
+	err := n.confirmDirectorySince(ctx, found.Version, calledAt)
+	if !errors.Is(err, ErrOutdatedNode) {
 		return err
 	}
 	// The kernel repeats no mkdir or symlink whose lookup has failed. While it may have reached n by a cached name,

@@ -107,3 +107,9 @@ func (n *Node) NeedsLookup(name string, found *Entry) bool {
 
 // ForgetNameChanges follows a change of the stored time of n, which then shows. The caller holds the mutex.
 func (n *Node) ForgetNameChanges() { delete(n.volume.directoryTimes.changes, n.GetInode()) }
+
+// HasNameChangeSince reports whether RecordNameChange may have followed since. The caller holds the mutex.
+func (n *Node) HasNameChangeSince(since time.Time) bool {
+	times := &n.volume.directoryTimes
+	return times.changes[n.GetInode()].changedAt.After(since) || times.startedAt.After(since)
+}

@@ -61,6 +61,13 @@ func (n *Node) RecordListing(digest ListingDigest) (hasChanged bool) {
 	return hasChanged
 }
 
+// WasListedWithAtMost reports whether the last listing of the directory n is known, and had up to nameCount names.
+// The caller holds the mutex.
+func (n *Node) WasListedWithAtMost(nameCount int) bool {
+	known, isKnown := n.volume.directoryTimes.listings[n.GetInode()]
+	return isKnown && known.nameCount <= nameCount
+}
+
 // HasExpiredListing reports whether a stat of n must check its names. The caller holds the mutex.
 func (n *Node) HasExpiredListing() bool {
 	if !n.FileType.IsDir() || n.volume == nil {
@@ -70,15 +77,22 @@ func (n *Node) HasExpiredListing() bool {
 	return isKnown && (time.Now().After(known.expiresAt) || known.startedAt.Before(n.volume.LockedAt))
 }
 
+// NeedsComparison reports whether CompareListing would read. The caller holds the mutex.
+func (n *Node) NeedsComparison() bool {
+	if !n.HasExpiredListing() || !n.IsAttached() {
+		return false
+	}
+	// The root of an allocation has no entry that would be read.
+	return n.GetPath() == "" || n.Entry.Version > n.volume.directoryTimes.listings[n.GetInode()].version
+}
+
 // CompareListing precedes a stat of n. A program can keep only a listing that this mount has given, so no other directory costs a read.
 func (n *Node) CompareListing(ctx context.Context) {
 	var known ListingDigest
 	var isNeeded bool
 	n.tree.runLocked(func() {
-		if n.HasExpiredListing() && n.IsAttached() {
-			// The root of an allocation has no entry that would be read.
+		if isNeeded = n.NeedsComparison(); isNeeded {
 			known = n.volume.directoryTimes.listings[n.GetInode()]
-			isNeeded = n.GetPath() == "" || n.Entry.Version > known.version
 		}
 	})
 	if !isNeeded {

@@ -42,6 +42,8 @@ type Node struct {
 	RemovalVersion uint64
 	// LookupVersion is the last version at which a name of the directory was read.
 	LookupVersion uint64
+	// absenceCalledAt is the time of the last call that has found a name of the directory absent.
+	absenceCalledAt time.Time
 	// unmarkedVersion, unless 0, is the last version at which the directory was known to have its path, and had no marker.
 	unmarkedVersion uint64
 	identity        identity

@@ -124,16 +124,30 @@ func (v *Volume) ReadPathAt(ctx context.Context, path string, version uint64) (E
 }
 
 // ReadListing completes query, whose StartAfter is relative to the directory n. It also returns the path of that.
+// A first page with attributes refreshes n, because its marker precedes its names.
 func (n *Node) ReadListing(ctx context.Context, query history.Query) (string, *history.Answer, error) {
-	v := n.volume
+	v, startedAt := n.volume, time.Now()
 	if err := v.PathLock.Acquire(ctx, SharedWeight); err != nil {
 		return "", nil, err
 	}
 	defer v.PathLock.Release(SharedWeight)
 	n.tree.runLocked(func() { query.Path = n.GetPath() })
-	query.Kind, query.Delimiter, query.WithMarkers, query.StartAfter = history.QueryList, "/", true, query.Path+query.StartAfter
+	query.Kind, query.Delimiter, query.WithMarkers = history.QueryList, "/", true
+	if query.StartAfter != "" || query.WithoutAttributes {
+		query.StartAfter = query.Path + query.StartAfter
+	}
 	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
-	return query.Path, result.Answer, err
+	if err != nil || len(result.Answer.Entries) == 0 || result.Answer.Entries[0].Path != query.Path {
+		return query.Path, result.Answer, err
+	}
+	answer, marker := *result.Answer, n.tree.ConvertEntry(&result.Answer.Entries[0])
+	answer.Entries, marker.Version, marker.ReadAt = answer.Entries[1:], answer.Version, startedAt
+	n.tree.runLocked(func() {
+		if n.IsAttached() && n.hasMarker() && n.IsSameDirectory(&marker) {
+			n.UpdateEntry(&marker)
+		}
+	})
+	return query.Path, &answer, nil
 }
 
 // ConvertEntry returns what a listing has found, without its version.
