@@ -47,12 +47,17 @@ save fails with ESTALE, and is kept beside the file as NAME.conflict-AUTHOR-TIME
 		"`directory` for cached content and for the content of failed saves (default ~/.cache/ostraka/mount)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "limit on the cached content in that directory; 0 caches only in memory")
 	flags.BoolVar(&config.SkipsMD5, "skip-md5", false, "write large files faster, without their MD5 as the ETag")
+	flags.IntVar(&config.CachedNameCount, "cached-names", mount.DefaultCachedNameCount,
+		"`number` of listed names that stay in memory; five times as many files keep their pages in the kernel")
 	flags.DurationVar(&config.Timeout, "timeout", mount.DefaultTimeout, "`time` for which a call waits for a quorum before it gets EIO")
 	flags.BoolVar(&shouldDetach, "detach", false, "return once the directory is mounted, and log to "+mountLogName+" in the cache directory")
 
 	command.MarkFlagsMutuallyExclusive("all", "at-snapshot", "at-version")
 
 	command.Args = func(_ *cobra.Command, arguments []string) (err error) {
+		if config.CachedNameCount < 1 {
+			return newUsageError("--cached-names is %d; expected at least 1", config.CachedNameCount)
+		}
 		if config.Pin, err = pin.parseSelector(command); err != nil {
 			return err
 		}

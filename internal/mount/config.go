@@ -20,7 +20,9 @@ import (
 // The defaults of Config.
 const (
 	DefaultCacheBytes = 1 << 30
-	DefaultTimeout    = time.Minute
+	// DefaultCachedNameCount takes about 60 MiB, and up to 360 MiB with the files that were read.
+	DefaultCachedNameCount = 40_000
+	DefaultTimeout         = time.Minute
 )
 
 // Config describes one mount.
@@ -42,6 +44,9 @@ type Config struct {
 	// SkipsMD5 frees one stream of writes from the speed of MD5 on one core. It is off by default because a file above 256 KiB then
 	// has no MD5 as its ETag, so rclone --checksum compares only sizes. Set it for capture or export: journal/md5-beside-writes.md.
 	SkipsMD5 bool
+	// CachedNameCount bounds the names that were only listed or looked up. Five times as many files may keep their pages.
+	// 0 selects DefaultCachedNameCount.
+	CachedNameCount int
 	// Timeout bounds each wait for a quorum.
 	Timeout time.Duration
 

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -51,6 +52,7 @@ type fileSystem struct {
 
 	mutex          sync.Mutex
 	tree           *tree.Tree
+	evictions      evictionQueues
 	lastHandleID   uint64
 	fileHandles    map[uint64]*fileHandle
 	listingHandles map[uint64]*listing
@@ -67,6 +69,7 @@ func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*
 	if err != nil {
 		return nil, fmt.Errorf("cache directory: %w", err)
 	}
+	config.CachedNameCount = cmp.Or(config.CachedNameCount, DefaultCachedNameCount)
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), config: config, engine: e, lifetime: lifetime, lockRecords: records,
 		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
@@ -119,6 +122,7 @@ func (f *fileSystem) addNode(v *volume, parent *node, name string, stored tree.E
 	}
 	if parent != nil {
 		n.AttachTo(parent.Node, name)
+		f.queueForEviction(n)
 	}
 	return n
 }

@@ -36,7 +36,8 @@ func (f *fileSystem) WriteMetrics(w monitoring.Writer) {
 	w.WriteCounter("mount_pinned_reads_total", "Quorum reads of pinned views.", f.caches.ReadCount.Load())
 	w.WriteGauge("mount_cache_memory_bytes", "Stored content in memory.", float64(f.cache.GetMemorySize()))
 	w.WriteGauge("mount_unsaved_memory_bytes", "Unsaved content in memory.", float64(f.spool.GetMemorySize()))
-	var openCount int
-	f.runLocked(func() { openCount = len(f.fileHandles) })
+	var openCount, nodeCount int
+	f.runLocked(func() { openCount, nodeCount = len(f.fileHandles), f.tree.GetNodeCount() })
+	w.WriteGauge("mount_cached_names", "Files and directories that the kernel knows.", float64(nodeCount))
 	w.WriteGauge("mount_open_files", "Open files.", float64(openCount))
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/mount/tree"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // cachedNameTests change a file on the second mount while the kernel has its name, size or pages cached for the first.
@@ -35,7 +36,7 @@ var cachedNameTests = map[string]func(*testing.T, *fixture){
 	"OpenAfterScanIsCurrent": testOpenAfterScanIsCurrent, "ChangeAboveKnownDirectory": testChangeAboveKnownDirectory,
 	"ScanKeepsDirectoryHidden": testScanKeepsDirectoryHidden, "DeletionOfListedNameBeforeRename": testDeletionOfListedNameBeforeRename,
 	"CreationThroughLink": testCreationThroughLink, "RemovalOfLookedUpName": testRemovalOfLookedUpName,
-	"ChangeBeforeFirstPage": testChangeBeforeFirstPage, "ReopeningAfterScan": testReopeningAfterScan,
+	"ChangeBeforeFirstPage": testChangeBeforeFirstPage, "ReopeningAfterScan": testReopeningAfterScan, "EvictionOfNames": testEvictionOfNames,
 }
 
 func (m *mount) listNames(directory string) (names []string) {
@@ -498,4 +499,33 @@ func testReopeningAfterScan(t *testing.T, f *fixture) {
 		require.NoError(t, err)
 		require.Equal(t, "replaced", string(content))
 	}
+}
+
+func testEvictionOfNames(t *testing.T, f *fixture) {
+	const limit, fileCount = 8, 100
+	var puts errgroup.Group
+	for index := range fileCount {
+		puts.Go(func() error {
+			_, err := f.PutBytes(t.Context(), fmt.Sprint("frames/", index), []byte("frame"), client.PutOptions{})
+			return err
+		})
+	}
+	require.NoError(t, puts.Wait())
+	address := fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))
+	m := f.startMount("--cached-names", fmt.Sprint(limit), "--metrics-listen", address, f.GetName())
+	unsaved := m.openFile("frames/0", os.O_RDWR)
+	writeText(t, unsaved, "draft")
+	require.Len(t, m.listNames("frames"), fileCount)
+	// The kernel cannot drop a name before it has processed its reply. Only further names cause a second attempt.
+	var addedCount int
+	waitUntil(t, func() bool {
+		addedCount++
+		require.NoError(t, os.Symlink("0", m.getPath(fmt.Sprint("frames/link-", addedCount))))
+		count := readGauge(address, "ostraka_mount_cached_names")
+		return count > 0 && count <= 8*limit
+	})
+	m.requireFile("frames/1", "frame")
+	m.requireFile("frames/0", "draft")
+	require.NoError(t, unsaved.Close())
+	f.RequireFile("frames/0", []byte("draft"))
 }

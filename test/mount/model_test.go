@@ -175,14 +175,24 @@ func (m *model) waitForReleases(mountIndex int) {
 		}
 	}
 	waitUntil(m.T, func() bool {
-		response, err := http.Get("http://" + m.mounts[mountIndex].metricsAddress + "/metrics")
-		if err != nil {
-			return false
-		}
-		defer response.Body.Close()
-		metrics, err := io.ReadAll(response.Body)
-		return err == nil && strings.Contains(string(metrics), fmt.Sprintf("ostraka_mount_open_files %d\n", openFileCount))
+		return readGauge(m.mounts[mountIndex].metricsAddress, "ostraka_mount_open_files") == openFileCount
 	})
+}
+
+// readGauge returns -1 if the mount at address does not answer.
+func readGauge(address, name string) int {
+	response, err := http.Get("http://" + address + "/metrics")
+	if err != nil {
+		return -1
+	}
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	_, line, _ := strings.Cut(string(metrics), "\n"+name+" ")
+	var value int
+	if _, scanErr := fmt.Sscan(line, &value); err != nil || scanErr != nil {
+		return -1
+	}
+	return value
 }
 
 func (m *model) addDirectory(name string) {

@@ -57,5 +57,8 @@ func (t *Tree) AddNode(v *Volume, stored Entry, owner Owner) *Node {
 // FindNode returns nil if the kernel has forgotten id. The caller holds the mutex.
 func (t *Tree) FindNode(id uint64) *Node { return t.nodes[id] }
 
+// GetNodeCount needs the mutex.
+func (t *Tree) GetNodeCount() int { return len(t.nodes) }
+
 // ListNodes iterates in no particular order. The caller holds the mutex.
 func (t *Tree) ListNodes() iter.Seq[*Node] { return maps.Values(t.nodes) }
