@@ -46,6 +46,8 @@ type node struct {
 	frames frames.Sequences
 	// pages are the listings of the directory from the last tree.CacheTimeout, in the order of their arrival.
 	pages []*statPage
+	// pageAhead is nil unless a page is being read for a scan that has yet to reach the directory. It is closed after that.
+	pageAhead chan struct{}
 	// isCreatedHere means that this mount has made the directory, and hasHadCollision that a creation in it has found its name taken.
 	isCreatedHere, hasHadCollision bool
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.

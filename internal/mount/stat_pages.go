@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/picoleta/ostraka/internal/mount/tree"
 )
+
+// maxNamesAhead is the number of names after a stat among which the pages of directories are read ahead.
+const maxNamesAhead = 32
 
 // statPage is a page of any listing of a directory. It answers the stats of all threads that scan, but never says that a name is absent.
 type statPage struct {
@@ -21,13 +25,17 @@ type statPage struct {
 	readAt               time.Time
 }
 
+// findIndex returns that of the first name whose stored path is at least path.
+func (p *statPage) findIndex(path string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(p.names, path, func(listed listedName, path string) int {
+		return strings.Compare(listed.name+listed.entry.Suffix, path)
+	})
+}
+
 // findEntry returns nil unless p has a file or a directory with name.
 func (p *statPage) findEntry(name string) *tree.Entry {
 	for _, suffix := range []string{"", "/"} {
-		index, isFound := slices.BinarySearchFunc(p.names, name+suffix, func(listed listedName, path string) int {
-			return strings.Compare(listed.name+listed.entry.Suffix, path)
-		})
-		if isFound && p.names[index].name == name {
+		if index, isFound := p.findIndex(name + suffix); isFound && p.names[index].name == name {
 			return &p.names[index].entry
 		}
 	}
@@ -74,4 +82,44 @@ func (f *fileSystem) fillFromPages(directory *node, name string, out *fuse.Entry
 		return child != nil, true
 	}
 	return false, false
+}
+
+// readPagesAhead starts to read the small directories that follow name in the latest page of directory. The caller holds the mutex.
+func (f *fileSystem) readPagesAhead(directory *node, name string) {
+	if len(directory.pages) == 0 {
+		return
+	}
+	page := directory.pages[len(directory.pages)-1]
+	index, _ := page.findIndex(name)
+	for i := index; i < min(index+maxNamesAhead, len(page.names)); i++ {
+		child := directory.getChild(page.names[i].name)
+		if child == nil || !child.FileType.IsDir() || len(child.pages) > 0 || child.pageAhead != nil {
+			continue
+		}
+		if child.WasListedWithAtMost(maxWholePageSize) {
+			child.pageAhead = make(chan struct{})
+			go func() {
+				_, _ = f.listFiles(f.lifetime, child, new(listing), 2*maxWholePageSize) // A stat that needs the page repeats the read.
+				f.runLocked(func() {
+					close(child.pageAhead)
+					child.pageAhead = nil
+				})
+			}()
+		}
+	}
+}
+
+// waitForPageAhead lets the thread with threadID wait for any read of directory by readPagesAhead, until its page would be useless.
+func (f *fileSystem) waitForPageAhead(ctx context.Context, threadID uint32, directory *node) error {
+	var isDone <-chan struct{}
+	if f.runLocked(func() { isDone = directory.pageAhead }); isDone == nil {
+		return nil
+	}
+	defer f.threads.excludeWait(threadID, time.Now())
+	select {
+	case <-isDone:
+	case <-time.After(tree.CacheTimeout):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

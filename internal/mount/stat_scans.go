@@ -28,6 +28,8 @@ const (
 	pageSizeFactor = 16
 	// maxWholePageSize is the number of names up to which a directory is read whole for stats in any order.
 	maxWholePageSize = 200
+	// minTreeScanPages is the number of pages after which a scan is likely to enter further directories without listing them, as Git does.
+	minTreeScanPages = 2
 	// slowPagePenalty is the number of stats without a page after one has expired before its arrival, so that overload adds little work.
 	slowPagePenalty = 32
 )
@@ -42,6 +44,8 @@ type statScan struct {
 	// The last length paths were ascending and present, up to lastPath.
 	lastPath string
 	length   int
+	// pageCount is the number of pages for which those stats have waited.
+	pageCount int
 	// The last pathOpenCount opens with O_PATH were of ascending paths, up to lastOpenedPath, and no other open has followed them.
 	lastOpenedPath string
 	pathOpenCount  int
@@ -53,7 +57,7 @@ func (s *statScan) countStat(path string, now time.Time) (isExact bool) {
 		s.exactPaths, s.startedAt, s.isExceeded, s.wasExceeded = nil, now, false, s.isExceeded && age < 2*tree.CacheTimeout
 	}
 	if path < s.lastPath {
-		s.length = min(s.length, 0)
+		s.length, s.pageCount = min(s.length, 0), 0
 	}
 	if path != s.lastPath {
 		s.lastPath, s.length = path, s.length+1
@@ -110,15 +114,22 @@ func (f *fileSystem) lookUpInScan(
 	}
 	var parentPath string
 	f.runLocked(func() { parentPath = parent.GetPath() })
-	isExact, length := true, 0
+	isExact, length, isTreeScan := true, 0, false
 	f.threads.UpdateThread(lookup.threadID, func(sender *thread) {
 		s, kind := &sender.scan, lookup.call.Kind
 		if kind == procfs.CallStat || kind == procfs.CallOpenPath && s.countPathOpen(parentPath+name) {
 			isExact, length = s.countStat(parentPath+name, time.Now()) || sender.repeatedStat != reopening{}, s.length
+			isTreeScan = s.length >= minScanLength && s.pageCount >= minTreeScanPages
 		}
 	})
 	if isExact {
 		return false, nil
+	}
+	if err := f.waitForPageAhead(ctx, lookup.threadID, parent); err != nil {
+		return false, err
+	}
+	if isTreeScan {
+		defer f.runLocked(func() { f.readPagesAhead(parent, name) })
 	}
 	var isCovered, isSmall bool
 	f.runLocked(func() {
@@ -143,14 +154,17 @@ func (f *fileSystem) lookUpInScan(
 // refreshScannedDirectory precedes a stat of n. If that needs a read of a small directory, and its thread scans,
 // one page serves the directory, the comparison, and the stats in it that follow.
 func (f *fileSystem) refreshScannedDirectory(ctx context.Context, n *node, threadID uint32) error {
-	var isNeeded bool
+	var isScanning, isNeeded bool
+	if f.threads.UpdateThread(threadID, func(sender *thread) { isScanning = sender.scan.isScanning(time.Now()) }); !isScanning {
+		return nil
+	}
+	if err := f.waitForPageAhead(ctx, threadID, n); err != nil {
+		return err
+	}
 	f.runLocked(func() {
 		isSmall := n.IsSubdirectory() && n.IsAttached() && n.WasListedWithAtMost(maxWholePageSize)
 		isNeeded = isSmall && (n.getRemainingTimeout() == 0 || n.NeedsComparison())
 	})
-	if isNeeded {
-		f.threads.UpdateThread(threadID, func(sender *thread) { isNeeded = sender.scan.isScanning(time.Now()) })
-	}
 	if !isNeeded {
 		return nil
 	}
@@ -169,8 +183,10 @@ func (f *fileSystem) readStatPage(ctx context.Context, threadID uint32, director
 		l.startAfter = firstName[:last] + string([]byte{firstName[last] - 1, math.MaxUint8})
 	}
 	_, err := f.listFiles(ctx, directory, &l, size)
-	if time.Since(startedAt) > tree.CacheTimeout {
-		f.threads.UpdateThread(threadID, func(sender *thread) { sender.scan.length = -slowPagePenalty })
-	}
+	f.threads.UpdateThread(threadID, func(sender *thread) {
+		if sender.scan.pageCount++; time.Since(startedAt) > tree.CacheTimeout {
+			sender.scan.length = -slowPagePenalty
+		}
+	})
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"runtime"
@@ -71,7 +72,7 @@ func statWithoutRefresh(path string) error {
 
 // TestRounds is not parallel, because the meter needs an idle process.
 func TestRounds(t *testing.T) {
-	const fileCount = 300
+	const fileCount, packageCount = 300, 40
 	requireFUSE(t)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -89,7 +90,14 @@ func TestRounds(t *testing.T) {
 			return err
 		})
 	}
+	for index := range 2 * packageCount {
+		puts.Go(func() error {
+			_, err := f.PutBytes(t.Context(), fmt.Sprintf("source/%02d/%s", index/2, []string{"", "main.py"}[index%2]), nil, client.PutOptions{})
+			return err
+		})
+	}
 	require.NoError(t, puts.Wait())
+	f.PutFile("source/", nil)
 	f.PutFile(prefix+"old", nil)
 	f.PutFile(prefix+"cut.edl", []byte("first"))
 	f.Cluster.WaitHealthy()
@@ -150,6 +158,25 @@ func TestRounds(t *testing.T) {
 			require.NoError(t, openInDirectory(frames, fmt.Sprintf("%04d.exr", index), unix.O_PATH, ""))
 		}
 	})
+
+	require.NoError(t, filepath.WalkDir(directory+"/source", func(_ string, _ fs.DirEntry, err error) error { return err }))
+	time.Sleep(2 * tree.CacheTimeout)
+	statPackages := func(start, end int) func() {
+		return func() {
+			for index := start; index < end; index++ {
+				name := fmt.Sprintf("%s/source/%02d", directory, index)
+				require.NoError(t, cmp.Or(statWithoutRefresh(name), statWithoutRefresh(name+"/main.py")))
+			}
+		}
+	}
+	// As Git does, this asks about each directory and file of a tree. Its first half reads the pages of the second.
+	startedAt := time.Now()
+	meter.Measure(statPackages(0, packageCount/2))
+	if counts := meter.Measure(statPackages(packageCount/2, packageCount)); time.Since(startedAt) < tree.CacheTimeout {
+		require.Zero(t, counts.RoundCount, counts)
+	} else {
+		t.Log("the pages of the tree have expired, so its rounds say nothing")
+	}
 
 	// Each of these follows a commit, as in a busy allocation. That of another machine would also take the ballot.
 	for _, call := range []struct {
