@@ -9,8 +9,9 @@ import (
 
 // cachedName is a file or a directory whose name the kernel was permitted to cache at a time.
 type cachedName struct {
-	node *Node
-	at   time.Time
+	// nodeID does not keep a forgotten node in memory.
+	nodeID uint64
+	at     time.Time
 }
 
 // HasCachedName reports whether n is a file that the kernel may reach without a lookup. The caller holds the mutex.
@@ -29,13 +30,12 @@ func (n *Node) RecordCachedName() {
 func (n *Node) RecordCachedAttributes() {
 	now := time.Now()
 	n.volume.RemoveCachedNames(now.Add(-2 * CacheTimeout)) // The kernel's timeout begins when it has processed the reply.
-	n.volume.cachedNames = append(n.volume.cachedNames, cachedName{n, now})
+	n.volume.cachedNames = append(n.volume.cachedNames, cachedName{n.ID, now})
 }
 
 // RemoveCachedNames forgets those from before a time. The caller holds the mutex.
 func (v *Volume) RemoveCachedNames(before time.Time) {
 	count, _ := slices.BinarySearchFunc(v.cachedNames, before, func(name cachedName, t time.Time) int { return name.at.Compare(t) })
-	clear(v.cachedNames[:count])
 	v.cachedNames = v.cachedNames[count:]
 }
 
@@ -44,7 +44,9 @@ func (v *Volume) RecordLock(now time.Time) (cached []*Node) {
 	v.LockedAt = now
 	v.RemoveCachedNames(now.Add(-2 * CacheTimeout))
 	for _, name := range v.cachedNames {
-		cached = append(cached, name.node)
+		if n := v.tree.nodes[name.nodeID]; n != nil {
+			cached = append(cached, n)
+		}
 	}
 	return cached
 }
