@@ -99,6 +99,9 @@ func TestRounds(t *testing.T) {
 	require.NoError(t, puts.Wait())
 	f.PutFile("source/", nil)
 	f.PutFile(prefix+"old", nil)
+	// As after uploads through S3, only the last directory of this path has a marker.
+	f.PutFile("unmarked/"+prefix, nil)
+	f.PutFile("unmarked/"+prefix+"cut.edl", nil)
 	f.PutFile(prefix+"cut.edl", []byte("first"))
 	f.Cluster.WaitHealthy()
 	directory, meter := startMeteredMount(t, f)
@@ -135,6 +138,11 @@ func TestRounds(t *testing.T) {
 	f.PutFile(prefix+"cut.edl", []byte("theirs"))
 	requireRounds("open after another machine's save", 1, readFile("theirs"))
 	requireRounds("stat", 1, func() { require.NoError(t, statWithoutRefresh(path)) })
+	statUnmarked := func() { require.NoError(t, statWithoutRefresh(filepath.Join(directory, "unmarked", prefix, "cut.edl"))) }
+	statUnmarked()
+	f.PutFile("other", nil)
+	counts = requireRounds("stat below directories without markers", 1, statUnmarked)
+	require.Less(t, counts.RequestCounts["read"], 4*cluster.DataCount, "it reads the file and the deepest marker, and may hedge")
 	requireRounds("overwrite", 2, func() { require.NoError(t, writeWithoutStat(path, "ours")) })
 	// The rename begins at the directory, because the kernel may or may not still have the names above it.
 	parent, err := unix.Open(filepath.Dir(path), unix.O_PATH|unix.O_CLOEXEC, 0)

@@ -96,7 +96,11 @@ func (n *Node) ConfirmCreation(ctx context.Context) error {
 //
 // An absent name needs only that n had its path at some time during the call. If another directory has taken it before the read
 // of the name, the absence is right for the path, and a new file goes where one that was open during that change would.
+// The same holds for a directory without a marker, because each file in it confirms n again.
 func (n *Node) ConfirmParent(ctx context.Context, found *Entry, calledAt time.Time) error {
+	if found.isConfirmedBelow {
+		return nil
+	}
 	if found.IsStored() {
 		if err := n.ConfirmDirectory(ctx, found.FileVersion); err != nil {
 			return err
@@ -104,7 +108,7 @@ func (n *Node) ConfirmParent(ctx context.Context, found *Entry, calledAt time.Ti
 		return n.ConfirmUnmarkedDirectories(ctx, found.FileVersion)
 	}
 	if found.IsPresent() {
-		return n.ConfirmDirectory(ctx, found.Version)
+		return n.confirmDirectorySince(ctx, found.Version, calledAt)
 	}
 	n.tree.runLocked(func() { n.absenceCalledAt = calledAt })
 	err := n.confirmDirectorySince(ctx, found.Version, calledAt)

@@ -49,6 +49,8 @@ type Entry struct {
 	AttributeVersion uint64
 	// IsRemoved means that nothing had the directory's path at version, and hasSuccessor that another directory has it since.
 	IsRemoved, hasSuccessor bool
+	// isConfirmedBelow means that the entry is no new reading, but that an unchanged marker below it has confirmed its whole path.
+	isConfirmedBelow bool
 	// hasContentAtMarkerPath means that a file with content has the path of the directory's marker, and is none.
 	hasContentAtMarkerPath bool
 }

@@ -13,7 +13,7 @@ import (
 // The kernel looks up one name at a time, so a deep path would take a round for each. PathReads reads all of them at once.
 //
 // A rename writes every path that it moves. So if the deepest known marker of the path is unchanged, no directory above it was renamed,
-// and those need no read. Their attributes may have changed, and stay expired.
+// and those need no read, with or without a marker of their own. Their attributes may have changed, and stay expired.
 
 const (
 	// maxPathReads bounds the reads that one lookup starts. A deeper path continues with another PathReads.
@@ -70,7 +70,8 @@ func (n *Node) StartPathReads(names []string, siblingName string, withData bool)
 	for index, child := range slices.Backward(known) {
 		isLast := index == len(names)-1
 		read := r.addRead(paths[index], names[index], isLast && withData)
-		if deepest != nil && child.hasMarker() && !child.Entry.IsRemoved && child.Entry.Version >= deepest.known.FileVersion {
+		isDirectory := child != nil && child.FileType.IsDir() && !child.Entry.IsRemoved
+		if deepest != nil && isDirectory && child.Entry.Version >= deepest.known.FileVersion {
 			go r.confirmName(ctx, read, paths[index], names[index], child.Entry, deepest)
 			continue
 		}
@@ -106,9 +107,10 @@ func (r *PathReads) confirmName(ctx context.Context, read *NameRead, parentPath,
 	<-below.read.isDone
 	found := &below.read.found
 	if below.read.err == nil && (found.Stamp != below.known.Stamp || found.FileVersion != below.known.FileVersion) {
-		r.readName(ctx, read, parentPath, name, true)
+		r.readName(ctx, read, parentPath, name, known.IsStored())
 		return
 	}
+	known.isConfirmedBelow = true
 	read.found, read.err, read.version, read.readAt = known, below.read.err, found.Version, found.ReadAt
 	close(read.isDone)
 }
