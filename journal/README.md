@@ -141,6 +141,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [mount-exact-names](mount-exact-names.md) | What an exact `stat` would cost on a mount | Current |
 | [mount-packages](mount-packages.md) | The packages of the mount, and their states | Current |
 | [mount-rounds](mount-rounds.md) | One round for each system call on a mount, and pages for many stats | Current |
+| [mount-programs](mount-programs.md) | The rounds of `tar`, Git and Samba on a mount, the bound on its names, and why direct I/O stays serial | Current |
 | [mount-model-test](mount-model-test.md) | Random calls on two mounts against a model of the manual | Current |
 
 ## Tests and reviews

@@ -56,8 +56,6 @@ The host withheld 37 s of CPU time from the third run after the change. Times ar
 ## What stands in the way
 
 - A mount that may not trace its callers gains nothing but the longer second. That is an ordinary user's mount under Yama's `ptrace_scope` 1.
-- `git status` and `ls -R` still take two rounds for each directory: `opendir` confirms a cached name, and the listing follows. Reading the first page at the open would waste it for programs that only sync the directory.
 - An import is mostly absent names and opens, each with one round. Only a lease or a pinned view removes those.
-- `tar` and `git clone` create with `O_EXCL`, which takes a lookup and a commit before the save.
-- Samba opens each name with `O_PATH`, and then through `/proc/self/fd`. Those are two calls, and a page's older inode could make the second fail.
-- While others write, the read of an absent name may be later than that of its directory, which is then read again. A query that returns both would remove that round.
+
+[A later change](mount-programs.md) removed rounds of listings, creations, absent names and Samba.

@@ -138,7 +138,9 @@ func TestRounds(t *testing.T) {
 	f.PutFile(prefix+"cut.edl", []byte("theirs"))
 	requireRounds("open after another machine's save", 1, readFile("theirs"))
 	requireRounds("stat", 1, func() { require.NoError(t, statWithoutRefresh(path)) })
-	statUnmarked := func() { require.NoError(t, statWithoutRefresh(filepath.Join(directory, "unmarked", prefix, "cut.edl"))) }
+	statUnmarked := func() {
+		require.NoError(t, statWithoutRefresh(filepath.Join(directory, "unmarked", prefix, "cut.edl")))
+	}
 	statUnmarked()
 	f.PutFile("other", nil)
 	counts = requireRounds("stat below directories without markers", 1, statUnmarked)

@@ -40,6 +40,7 @@ func MakeMountOptions(sourceName string, logger *slog.Logger) *fuse.MountOptions
 		// Without EnableLocks, the kernel would grant locks that other mounts do not see.
 		EnableLocks: true, EnableSymlinkCaching: true,
 		// HANDLE_KILLPRIV_V2 saves a request before each write. No file here has a setuid bit or a capability.
+		// ASYNC_DIO stays off: it sends the parts of one append concurrently, which then land in any order (journal/mount-programs.md).
 		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
