@@ -157,8 +157,12 @@ type BaseTracker struct {
 
 // startBaseTracker begins the read after baseReadDelay.
 func (c Call) startBaseTracker(ctx context.Context, path string) *BaseTracker {
-	t := &BaseTracker{ctx: ctx, call: c, path: path, startedAt: c.getStartTime(), isAdmitted: make(chan struct{}), isRead: make(chan struct{})}
-	t.timer = time.AfterFunc(baseReadDelay, t.readBase)
+	return c.startBaseTrackerAt(ctx, path, c.getStartTime(), baseReadDelay)
+}
+
+func (c Call) startBaseTrackerAt(ctx context.Context, path string, startedAt time.Time, readDelay time.Duration) *BaseTracker {
+	t := &BaseTracker{ctx: ctx, call: c, path: path, startedAt: startedAt, isAdmitted: make(chan struct{}), isRead: make(chan struct{})}
+	t.timer = time.AfterFunc(readDelay, t.readBase)
 	return t
 }
 

@@ -62,8 +62,7 @@ func (c Call) commitSpread(ctx context.Context, target spreading.Target, m *Muta
 		err = c.stagePayloads(ctx, target, spread, m.payloads)
 	} else {
 		// The upload may outlast the members' logs of the start time.
-		tracker := &BaseTracker{ctx: ctx, call: c, startedAt: m.Base.startedAt, isRead: make(chan struct{})}
-		tracker.timer = time.AfterFunc(baseReadDelay-time.Since(m.Base.startedAt), tracker.readBase)
+		tracker := c.startBaseTrackerAt(ctx, "", m.Base.startedAt, baseReadDelay-time.Since(m.Base.startedAt))
 		err = c.stagePayloads(ctx, target, spread, m.payloads)
 		if base := tracker.FinishBase(); base.allocation == target.Owner {
 			spread.Base = base

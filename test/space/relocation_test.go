@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,6 +45,12 @@ func TestFullAllocationOfSmallFilesSavesAgain(t *testing.T) {
 		s.Files[path] = harness.MakeContent(path, fileSize)
 		harness.WaitUntilTrue(t, "a group has space for "+path, func() bool { return writer.Put(path, s.Files[path], false) == nil })
 	}
+	// A spread save that began long ago reads its base version during its upload.
+	s.Files["slow"] = harness.MakeContent("slow", fileSize)
+	harness.WaitUntilTrue(t, "a group has space for the slow save", func() bool {
+		_, err := s.Film.WithStartTime(time.Now().Add(-time.Second/2)).PutBytes(t.Context(), "slow", s.Files["slow"], client.PutOptions{})
+		return err == nil
+	})
 	content, err := io.ReadAll(opened)
 	require.NoError(t, err)
 	require.NoError(t, opened.Close())
