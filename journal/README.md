@@ -143,6 +143,8 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [mount-rounds](mount-rounds.md) | One round for each system call on a mount, and pages for many stats | Current |
 | [mount-programs](mount-programs.md) | The rounds of `tar`, Git and Samba on a mount, the bound on its names, and why direct I/O stays serial | Current |
 | [mount-model-test](mount-model-test.md) | Random calls on two mounts against a model of the manual | Current |
+| [pinned-views](pinned-views.md) | A read-only file system for snapshots and versions, and a content cache that outlasts the process | Current |
+| [jobs](jobs.md) | `ostraka run`: an overlay on a pinned view, and one conditional operation | Current |
 
 ## Tests and reviews
 

@@ -83,6 +83,9 @@ var errorClasses = []struct {
 
 // classifyError returns the exit code for err, and what the user can do next.
 func classifyError(command *cobra.Command, err error) (exitCode int, advice string) {
+	if failed, isFound := errors.AsType[commandError](err); isFound {
+		return failed.exitCode, ""
+	}
 	if errors.As(err, new(usageError)) || errors.As(err, new(filesync.UsageError)) {
 		advice = fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath())
 		if !command.HasSubCommands() {

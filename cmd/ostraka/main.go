@@ -8,10 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/picoleta/ostraka/internal/mount/job"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 func main() {
+	if os.Args[0] == job.SupervisorName {
+		job.Supervise(os.Args[1:])
+		return
+	}
 	exitCode := execute(newRootCommand(), translateMountHelperCall(os.Args[1:]))
 	raiseDeferredSignal()
 	os.Exit(exitCode)
@@ -63,7 +68,8 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
 
 	addCommandGroup(root, "Files", newPutCommand(), newGetCommand(), newListCommand(), newDiskUsageCommand(), newStatCommand(),
-		newRemoveCommand(), newMoveCommand(), newCopyCommand(), newLogCommand(), newRestoreCommand(), newMountCommand(), newLocksCommand())
+		newRemoveCommand(), newMoveCommand(), newCopyCommand(), newLogCommand(), newRestoreCommand(), newMountCommand(), newRunCommand(),
+		newLocksCommand())
 	addCommandGroup(root, "Snapshots and changes", newSnapshotCommand(), newDiffCommand(), newWatchCommand())
 	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newRoleCommand(), newStatusCommand(),
 		newNodesCommand(), newGatewaysCommand(), newRepairCommand(), newScrubCommand(), newBenchCommand())

@@ -50,6 +50,7 @@ func JoinStagedBodies(bodies []*PreparedBody) (joined PreparedBody) {
 }
 
 // CommitConditional commits an operation that only its conditions guard, so it costs no read of a base version.
+// With Operation.IsUnattended, the Operation.BaseVersion that the caller has set guards it too.
 // Without a quorum, or under overload, it repeats the operation for up to timeout, and still applies it at most once.
 //
 // A refusal by the members has its result as well as an error. After an error the caller may use or abort the staged content.
@@ -59,7 +60,9 @@ func (c Call) CommitConditional(ctx context.Context, id cluster.AllocationID, m 
 		return history.Result{}, MakeInvalidError("%v", err)
 	}
 	write := m.makeWrite()
-	write.Submission.Operation.BaseVersion, write.Submission.BaseVersionFixed = history.NoBaseVersion, true
+	if write.Submission.BaseVersionFixed = true; !m.Operation.IsUnattended {
+		write.Submission.Operation.BaseVersion = history.NoBaseVersion
+	}
 	write.RetryDeadline = c.engine.env.Clock.GetElapsed() + timeout
 	var result history.Result
 	// The router does not repeat the read that precedes a write with shared content.

@@ -11,3 +11,4 @@ Found by an independent test, by a model.
 **Test.** `TestFiles/ReusedSnapshotName`, which failed before.
 
 **Cost.** One quorum read for each path through `.snapshots/NAME`. A working directory inside it, and `--at-snapshot`, need none.
+[Pinned views](../pinned-views.md#the-name-of-a-snapshot) keep this for the first 16 lookups, and then cache a busy name for 1 s.

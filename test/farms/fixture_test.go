@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -27,6 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/mount/job"
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
@@ -41,7 +41,7 @@ var allocationCount atomic.Int64
 // init moves the tests to a mount namespace without FUSE mounts. The namespace of each job would otherwise
 // copy those of concurrent test packages, and keep them from ending. An init function runs on the main thread.
 func init() {
-	if os.Getenv(namespaceVariable) != "" || unix.Unshare(unix.CLONE_NEWNS) != nil {
+	if os.Getenv(namespaceVariable) != "" || os.Args[0] == job.SupervisorName || unix.Unshare(unix.CLONE_NEWNS) != nil {
 		return
 	}
 	err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
@@ -64,13 +64,17 @@ func TestFarms(t *testing.T) {
 	skipUnless(t, os.NewSyscallError("access /dev/fuse", unix.Access("/dev/fuse", unix.R_OK|unix.W_OK)))
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	t.Run("Healthy", func(t *testing.T) {
-		for name, test := range maps.All(viewTests) {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				test(t, newFixture(t, c))
-			})
+		for _, tests := range []subtests{viewTests, jobTests, jobConflictTests, jobFailureTests, containerTests} {
+			for name, test := range tests {
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					test(t, newFixture(t, c))
+				})
+			}
 		}
 	})
+	t.Run("SaveJustBeforeCommit", func(t *testing.T) { testSaveJustBeforeCommit(t, newFixture(t, c)) })
+	t.Run("NodeFailures", func(t *testing.T) { testJobsUnderNodeFailures(t, newFixture(t, c)) })
 }
 
 func skipUnless(t *testing.T, err error) {
@@ -122,6 +126,15 @@ func (f *fixture) putFiles(contents map[string]string) (version uint64) {
 func (f *fixture) waitForPrune(version uint64) {
 	waitUntil(f.T, func() bool {
 		_, err := f.AtVersion(version).ListPage(f.T.Context(), client.ListOptions{PageSize: 1})
+		return errors.Is(err, client.ErrVersionPruned)
+	})
+}
+
+// waitForPrunedFile also waits for the file, which can outlast its version.
+func (f *fixture) waitForPrunedFile(version uint64, path string) {
+	f.waitForPrune(version)
+	waitUntil(f.T, func() bool {
+		_, err := f.AtVersion(version).Stat(f.T.Context(), path)
 		return errors.Is(err, client.ErrVersionPruned)
 	})
 }

@@ -212,11 +212,7 @@ func testPrunedView(t *testing.T, f *fixture) {
 	m.requireFile("file", "pinned")
 	f.putFiles(map[string]string{"file": "current", "unread": "current"})
 	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{Retention: new(time.Duration(0))}))
-	f.waitForPrune(m.Version)
-	waitUntil(t, func() bool {
-		_, err := f.AtVersion(m.Version).Stat(t.Context(), "unread")
-		return errors.Is(err, client.ErrVersionPruned)
-	})
+	f.waitForPrunedFile(m.Version, "unread")
 	m.requireLostView(syscall.ESTALE, client.ErrVersionPruned.Error())
 	f.requireRefusedMount(6, client.ErrVersionPruned.Error(), fmt.Sprint("--at-version=", m.Version))
 }

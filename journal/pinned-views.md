@@ -1,0 +1,37 @@
+# Pinned views, and a content cache that outlasts the process
+
+## Problem
+
+The start of one render task, a Python import and a library search, made 2,800 quorum reads on a mount of release 0.2.0, and about 1,200 on a mounted snapshot.
+Nine such starts a second equal the studio's whole peak. A snapshot cannot change, but it ran through the code for current files: no absent name was kept, each listing was read again, and the kernel cached nothing for more than a second.
+The content cache ended with the process, so each task downloaded its libraries again.
+
+## Design
+
+Package `mount/pinned` is a second, read-only FUSE file system. A mount of a version is that file system alone. For `.snapshots`, a router sends it the requests whose node IDs are its own, so the code for current files has no branch for snapshots left.
+
+| Question | Chosen | Rejected, by reasoning unless it has a figure |
+|---|---|---|
+| Metadata | One listing without a delimiter, of up to 1,000 entries, fills every directory that it covers. A larger directory takes a second read, of 4,000 entries. Later names are read singly | One listing for each directory: 43 rounds for the library search instead of 3. The whole tree: no bound on the first lookup |
+| Memory | 64 MiB of pages, by recent use. Beyond 262,144 nodes, the kernel is asked to forget a quarter | Waiting for the kernel, which forgets only when the machine's memory is short |
+| Opens | The kernel is told that there are none (`ENOSYS`), and checks the modes itself. With `--allow-other` and in `.snapshots`, opens remain, because that switch is for the whole mount | |
+| Revocation | A lease of one minute on everything that the kernel caches. The first request after it makes one read | Unlimited timeouts with a timer: 500 reads a second from 30,000 idle mounts, and an invalidation of each name |
+| An outage at a renewal | The lease is renewed, because the data is right | Waiting would stop jobs that need nothing from the nodes |
+| The key of a small file | A hash of its listed entry, which has its path, version, time and digests | Its blob ID: a listing has no extents, so a restarted process would take one round for each file to learn that it has the content |
+| The key of a large file | Cluster, allocation, blob and offset. Its extents are read once by each process | Keeping the extents on the disk: a blob may be relocated |
+
+## The name of a snapshot
+
+`.snapshots/NAME` is the one mutable step of such a path. Release 0.2.0 reads it for each path, because [a reused name once gave the earlier content](bugs/mount-reused-snapshot-name.md). That is 1,500 rounds for a library search.
+A cache of one second alone would bring that bug back for a script that replaces a snapshot and reads it. So the first 16 lookups are exact, and only a name that stays busy is cached for a second.
+A busy name can therefore show a deleted snapshot for one more second. No design avoids both that and the rounds, short of leases on the nodes.
+
+## The disk cache
+
+Each block is one file, named by the hash of its key, with a checksum. Nothing is synced or locked, so a killed writer or a power loss leaves at worst a file that its first reader deletes.
+Processes share the limit through a file to which each appends one byte for every 4 KiB. The one that sees it exceed the limit lists the directory, and deletes the least recently used eighth.
+The earlier cache, slots in one unlinked file, was cheaper for each block, but its index was in one process's memory. A shared index would need a lock, which a paused mount could hold.
+
+## Results
+
+Tests hold the counts. A search of 20 packages takes 2 quorum reads and one for each file. Repeated, it makes no request to the mount at all. After a restart, and at a later version, it takes the 2 alone.
