@@ -64,6 +64,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [pieces](pieces.md) | A member cuts a short range from its verified fragment | Current |
 | [rotation](rotation.md) | A blob's ID rotates its shards over the slots | Current |
 | [read-ahead](read-ahead.md) | Read-ahead is bounded by the link's rate, and has no queue | Current |
+| [uploads-yield](uploads-yield.md) | An upload on a slow link yields to small calls | Current |
 | [transport](transport.md) | The codec, the connections and their health | Superseded in part by [versions.md](versions.md), for the negotiation of versions |
 | [versions](versions.md) | One table of messages, negotiated wire versions, and a cluster version | Superseded in part by [cluster-upgrade.md](cluster-upgrade.md), for when the version rises |
 | [cluster-upgrade](cluster-upgrade.md) | An admin raises the cluster version, after a check of the connected clients | Current |

@@ -71,4 +71,8 @@ A new process knows nothing, so its first stripes pay one hedge beside a slow me
 
 Clients report nothing: 30,000 of them would load the controllers, and a client's own bad link would accuse healthy members. Each node reports the disk time of its last 8 uncached reads instead.
 That excludes the wait in its queue, so an overload names no node. A disk with 300 ms for each read was named after 240 reads of files, and not yet after 60, because the reader avoids it.
-**A lossy link is still not named.**
+
+For a lossy link, each node reads the kernel's counts of sent and repeated segments on the connections that it serves, and reports the median of the last 31 busy ones.
+The controllers compare only the nodes with such traffic, because one client's bad link raises the rate of every member that it uses. Probes between nodes were rejected: 5% shows only after hundreds of packets.
+With 5% of one node's packets dropped, it was named after 6 reads of 4 MiB, with 4 to 5%. When all ten then lost 5%, the finding ended within 36 further reads, and no other node was named.
+**A link that is only narrow, or loses only what the node receives, is not named** until it delays the node's report.

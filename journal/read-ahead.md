@@ -28,5 +28,4 @@ Busy disks shrink it too, which costs them no seek, because [the run](disk-runs.
 The six seeks took 0.62 to 1.22 s and downloaded 38 MiB, in one run on a busy machine. In virtual time, one and three streams of a file use over 90% of 10, 100 and 1,000 Mbit/s.
 At 10 Mbit/s, a seek still waits up to 2.5 s for the two stripes in transit.
 
-Uploads have no such window. On 10 Mbit/s, a save of 20 kB took 0.16 s alone, and 0.6 to 1.5 s beside an upload of 24 MiB, which used 94% of the link.
-It has its own connections, so the likely cause is loss in the link's full queue. Leaving that queue short would need pacing below the size of a fragment.
+Uploads have no such window, and [yield to small calls](uploads-yield.md) instead.

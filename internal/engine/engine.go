@@ -88,6 +88,7 @@ func New(config Config) *Engine {
 		control: control, ownsControl: config.OwnsControl, credentials: config.Credentials, logger: logger,
 		nodes: rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{
 			Resolve: control.ResolveNode, Directory: control, GetIncarnation: control.GetNodeIncarnation,
+			YieldsUploads:  config.Credentials.Self.Role == security.RoleAccessKey,
 			MaxQueuedBytes: maxQueuedBytes, Logger: logger,
 		}),
 		gateways: rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{

@@ -115,6 +115,8 @@ type NodeReport struct {
 	TimerDelay time.Duration `json:"timer_delay,omitempty"`
 	// ReadTime is the mean disk time of the node's recent uncached reads of fragments, without their wait.
 	ReadTime time.Duration `json:"read_time,omitempty"`
+	// LossRate is the share of data segments that the node's median busy connection has sent again. It is nil without recent traffic.
+	LossRate *float64 `json:"loss_rate,omitempty"`
 	// IsLowOnSpace means that the node refuses writes that add data.
 	IsLowOnSpace bool `json:"is_low_on_space,omitempty"`
 	// Probes covers some of the nodes with which this one shares a group.

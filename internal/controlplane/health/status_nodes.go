@@ -24,20 +24,36 @@ const (
 )
 
 // A node is slow if the latency of its report, which includes a sync, the delay of its timers,
-// or the time of its disk's reads exceeds both the minimum and slowFactor times the median of all nodes.
+// the time of its disk's reads, or its packet loss exceeds both the minimum and slowFactor times the median of all nodes.
 const (
 	minSlowLatency    = 250 * time.Millisecond
 	minSlowTimerDelay = 50 * time.Millisecond
 	minSlowReadTime   = 100 * time.Millisecond
+	minSlowLossRate   = 0.02
 	slowFactor        = 3
 )
+
+// getSlowLossRate compares only the nodes with traffic, because a client with a bad link raises the rates of all that it uses.
+func (r *Round) getSlowLossRate() float64 {
+	var rates []float64
+	for _, report := range r.Reports {
+		if report.NodeReport != nil && report.LossRate != nil {
+			rates = append(rates, *report.LossRate)
+		}
+	}
+	if len(rates) == 0 {
+		return minSlowLossRate
+	}
+	slices.Sort(rates)
+	return max(minSlowLossRate, slowFactor*rates[len(rates)/2])
+}
 
 func (b *statusBuilder) summarizeNodes(isConnected func(cluster.NodeID) bool) {
 	first := b.Evidence.First
 	slowLatency := max(minSlowLatency, slowFactor*first.getMedian(func(report TimedReport) time.Duration { return report.latency }))
 	slowTimerDelay := max(minSlowTimerDelay, slowFactor*first.getMedian(func(report TimedReport) time.Duration { return report.TimerDelay }))
 	slowReadTime := max(minSlowReadTime, slowFactor*first.getMedian(func(report TimedReport) time.Duration { return report.ReadTime }))
-	usableCount := 0
+	usableCount, slowLossRate := 0, first.getSlowLossRate()
 	for id, node := range b.View.Nodes {
 		if node.State == cluster.NodeRemoved {
 			continue
@@ -51,8 +67,10 @@ func (b *statusBuilder) summarizeNodes(isConnected func(cluster.NodeID) bool) {
 			}
 			continue
 		}
-		if report.latency > slowLatency || report.TimerDelay > slowTimerDelay || report.ReadTime > slowReadTime {
-			b.addSlowNode(node)
+		if report.LossRate != nil && *report.LossRate > slowLossRate {
+			b.addSlowNode(node, fmt.Sprintf("loses %.0f%% of the packets that it sends, far more than the other nodes", 100**report.LossRate))
+		} else if report.latency > slowLatency || report.TimerDelay > slowTimerDelay || report.ReadTime > slowReadTime {
+			b.addSlowNode(node, "is far slower than the other nodes")
 		}
 		b.addReportingNode(node, report.NodeReport)
 		if !report.IsLowOnSpace && b.Reachability.isReachable(id) {
@@ -92,11 +110,11 @@ func (b *statusBuilder) addDownNode(node *cluster.Node, isConnected bool) {
 	b.addFindings(finding)
 }
 
-func (b *statusBuilder) addSlowNode(node *cluster.Node) {
+func (b *statusBuilder) addSlowNode(node *cluster.Node, description string) {
 	b.SlowNodes = append(b.SlowNodes, node.Name)
 	b.addFindings(api.Finding{
 		Kind: findingNodeSlow, Severity: api.HealthHealthy, Subject: "node " + node.Name,
-		Description: "is far slower than the other nodes", NextStep: "check its disk and its network, and drain it if it stays slow",
+		Description: description, NextStep: "check its disk and its network, and drain it if it stays slow",
 	})
 }
 

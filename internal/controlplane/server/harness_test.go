@@ -223,6 +223,7 @@ type testNode struct {
 	report        api.GroupReport // for every group
 	unknownGroups []cluster.GroupID
 	readTime      time.Duration
+	lossRate      *float64
 }
 
 func (c *testCluster) startNodes(count int) []*testNode {
@@ -267,7 +268,7 @@ func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
 func (n *testNode) buildReport(clusterMap *cluster.Map) (result api.NodeReport) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	result.UnknownGroups, result.ReadTime = n.unknownGroups, n.readTime
+	result.UnknownGroups, result.ReadTime, result.LossRate = n.unknownGroups, n.readTime, n.lossRate
 	for group := range maps.Values(clusterMap.Groups) {
 		report := n.report
 		report.Group, report.Epoch = group.ID, group.Epoch

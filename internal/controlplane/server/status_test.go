@@ -42,6 +42,20 @@ func TestStatusNeverOverstates(t *testing.T) {
 	setReadTimes(nodes, 300*time.Millisecond)
 	waitUntil(t, func() bool { return len(c.getStatus().SlowNodes) == 0 })
 
+	setLossRates := func(nodes []*testNode, rate float64) {
+		for _, node := range nodes {
+			node.mutex.Lock()
+			node.lossRate = &rate
+			node.mutex.Unlock()
+		}
+	}
+	// Only four nodes have traffic, from one client with a bad link.
+	setLossRates(nodes[:4], 0.05)
+	waitUntil(t, func() bool { return len(c.getStatus().SlowNodes) == 0 })
+	setLossRates(nodes[1:], 0)
+	require.Contains(t, c.getStatus().SlowNodes, "node-0")
+	setLossRates(nodes, 0)
+
 	// The node's heartbeats continue while its report blocks.
 	nodes[5].mutex.Lock()
 	status = c.getStatus()

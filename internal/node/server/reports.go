@@ -62,6 +62,9 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 			report.Findings = append(report.Findings, s.getUnprovenRollbacks().listFindings()...)
 			report.Findings = append(report.Findings, s.listDiskFindings(filesErr)...)
 			report.TimerDelay, report.ReadTime = s.timerDelays.getMedian(time.Now()), s.disk.store.GetReadTime()
+			if rate, isMeasured := s.rpcServer.GetLossRate(); isMeasured {
+				report.LossRate = &rate
+			}
 		} else {
 			report.Groups = s.verifyTargets(request)
 		}

@@ -44,6 +44,8 @@ type PoolConfig[K comparable] struct {
 	IdleTimeout time.Duration
 	// MaxQueuedBytes is the amount of unwritten requests from which a connection refuses more.
 	MaxQueuedBytes int
+	// YieldsUploads lets foreground calls pass the uploads on a slow link.
+	YieldsUploads bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
@@ -61,6 +63,8 @@ type Pool[K comparable] struct {
 	peers atomic.Pointer[map[K]*peer]
 	mutex sync.Mutex
 	load  overload.Tracker[K]
+	// yield is nil without PoolConfig.YieldsUploads.
+	yield *uploadYield
 }
 
 // poolState is the part of a Pool that its peers and connections share.
@@ -88,6 +92,9 @@ func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
 	if p.getIncarnation == nil {
 		p.getIncarnation = func(K) uint64 { return 0 }
 	}
+	if config.YieldsUploads {
+		p.yield = new(uploadYield)
+	}
 	p.build = cmp.Or(config.Build, wire.GetBuild())
 	p.callTimeout = cmp.Or(config.CallTimeout, defaultCallTimeout)
 	p.idleTimeout = cmp.Or(config.IdleTimeout, defaultPoolIdleTimeout)
@@ -110,6 +117,9 @@ func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
 // before it returns, and never blocks. done runs on another goroutine, with no lock of this package held.
 // It may use the pool, but should not block, because that delays the other replies of the connection.
 func (p *Pool[K]) Call(key K, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	if p.yield != nil {
+		p.yield.observeCall(class, request.GetKind(), getElapsed(), p.listBulkSockets)
+	}
 	if err := p.getPeer(key).send(class, request, pendingCall{reply: reply, done: done}); err != nil {
 		go done(err)
 	}

@@ -64,6 +64,7 @@ type Server struct {
 	connections     sync.WaitGroup
 	connectionCount atomic.Int64
 	watch           handlerWatch
+	loss            lossMeter
 }
 
 // NewServer returns a server that is not listening yet.
@@ -134,6 +135,7 @@ func (s *Server) serveConnection(connection net.Conn) error {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	c := newServerConnection(newStream(connection, s.config.TLS, tls.Server), &s.watch, cancel)
+	c.loss, c.lossMeter = new(connectionLoss), &s.loss
 	context.AfterFunc(ctx, c.close)
 	if err := s.watch.open(); err != nil {
 		return err

@@ -56,6 +56,9 @@ type serverConnection struct {
 	stream *stream
 	watch  *handlerWatch
 	burst  burst
+	// loss is separate, so that a sample in lossMeter does not retain the connection.
+	loss      *connectionLoss
+	lossMeter *lossMeter
 	// cancel ends the context that the accept hook received.
 	cancel func()
 	// runWriter is the method value of writeQueued, which a go statement would otherwise allocate.
@@ -135,6 +138,7 @@ func (c *serverConnection) serveRequest(handler Handler) error {
 		// A fragment in the reply is still in this core's cache. The client gets parallelism from further connections.
 		c.flushReplies()
 	}
+	c.sampleLoss()
 	return c.waitForCapacity()
 }
 
