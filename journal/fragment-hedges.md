@@ -60,6 +60,7 @@ In two earlier runs beside the previous rule, at the same time, the lossy member
 
 Playback of 8 MiB frames through a mount, with one node dead, one paused and one rebuilding (`FAULT=three scripts/bench-mount.sh -workloads playback`): the latest frame of 73 was 206, 308 and 662 ms late in
 three runs beside other benchmarks, and 49, 61 and 79 in three later ones. The limit is 250 ms, and no run had an idle machine.
+With [frames in their lookups](frames-in-two-rounds.md), at a load average of 340, it was 81, 94 and 147 ms. The lossy member then cost 0.94 times the healthy mean for opens of 1 MiB, 1.07 and 1.26 for 8 MiB, and 1.01 and 1.15 for saves, in two runs.
 
 ## What remains
 

@@ -18,3 +18,4 @@ An idle 32-core machine, 10 nodes on loopback, three alternating runs of `script
 | Frames of 8 MiB with `fsync`, each second | 30, 32, 32 | 42, 43, 47 |
 
 One stream is now bound by MD5 on one core, which cannot be divided. The disk would take about 1,100 MiB/s of content, so 90% of that needs a file without an MD5.
+`ostraka mount --skip-md5` writes such files, as the Go client's `SkipMD5` does. It is off by default, because `rclone --checksum` then compares only sizes. Its rate has not been timed on an idle machine.

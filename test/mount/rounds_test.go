@@ -214,6 +214,7 @@ func TestRounds(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, unix.Close(deleted)) }()
 	requireRounds("unlink of a known name", 1, func() { require.NoError(t, unix.Unlinkat(parent, "old", 0)) })
+	requireFrameRounds(t, f)
 }
 
 // openInDirectory writes any content to the file, and closes it.

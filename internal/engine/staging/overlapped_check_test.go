@@ -123,3 +123,26 @@ func TestFrameWhoseHoldersAreKnownToBeDownChangesNothing(t *testing.T) {
 	require.ErrorIs(t, err, wire.ErrUnavailable)
 	require.Zero(t, s.readFrameSize())
 }
+
+// distantTransport takes each member for slow.
+type distantTransport struct{ *nodetest.Process }
+
+func (distantTransport) GetHealth(cluster.NodeID) wire.Health { return wire.HealthSlow }
+
+func TestMembersThatSeemSlowCostNoVerification(t *testing.T) {
+	s := stageFrame(t)
+	s.client.Environment.Transport = distantTransport{s.client.Process}
+	clear(s.RequestCounts)
+	_, err := s.commitFrame()
+	require.NoError(t, err)
+	require.Equal(t, cluster.MemberCount, s.RequestCounts[wire.KindCheckStripes])
+
+	s = stageFrame(t)
+	s.client.Environment.Transport = distantTransport{s.client.Process}
+	for id := cluster.NodeID(1); id <= 3; id++ {
+		s.Nodes[id].Pause()
+	}
+	roundCount, err := s.commitFrame()
+	require.NoError(t, err)
+	require.Equal(t, 2, roundCount, "members that are slow indeed add no round to the verification")
+}

@@ -112,3 +112,13 @@ func TestFramesThatNobodyFetchesAreBoundedAndExpire(t *testing.T) {
 	r.Clock.Advance(time.Second)
 	require.True(t, r.lookUpFrame(cluster.UniqueID{}).HasFrame)
 }
+
+func TestManyFramesInAShortTimeUseTheBulkConnections(t *testing.T) {
+	r := newFrameReader(t, cluster.AllSlots)
+	for range 32 {
+		require.Zero(t, r.requireFrame())
+	}
+	require.Equal(t, cluster.DataCount, r.requireFrame())
+	r.Clock.Advance(50 * time.Millisecond)
+	require.Zero(t, r.requireFrame())
+}

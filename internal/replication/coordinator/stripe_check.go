@@ -71,6 +71,8 @@ type checkRound struct {
 	rebuilds []*stripeRebuild
 	// stageCounts has the number of pending Stage calls of each member.
 	stageCounts [cluster.MemberCount]int
+	// slowMemberDeadline is 0 until only a spare holder is missing.
+	slowMemberDeadline time.Duration
 	// refused has the members to which a staging repair sends no further fragment.
 	refused cluster.SlotSet
 }
@@ -126,7 +128,25 @@ func (k *stripeCheck) advance() bool {
 		return true
 	}
 	k.advanceRebuilds(r, isSettled)
-	return r.isComplete() && (isSettled || !k.awaitsSpareHolder || !slices.ContainsFunc(r.holders, lacksSpareHolder))
+	if !r.isComplete() {
+		return false
+	}
+	return !k.awaitsSpareHolder || !slices.ContainsFunc(r.holders, lacksSpareHolder) || (isSettled && !k.awaitSlowMembers(r))
+}
+
+// awaitSlowMembers gives pending members that respond a further quarter of the round, because a verification would take a whole one.
+// A distant client takes all members for slow until its estimates have risen.
+func (k *stripeCheck) awaitSlowMembers(r *checkRound) (isWaiting bool) {
+	now, health := k.env.Clock.GetElapsed(), getGroupHealth(k.env.Transport, r.group)
+	if r.pending&^r.errors.FindFailed(nil)&health.slow&^health.silent == 0 {
+		return false
+	}
+	if r.slowMemberDeadline == 0 {
+		delay := min((now-r.startedAt)/4, checkRetryInterval)
+		r.slowMemberDeadline = now + delay
+		k.timer.Reset(delay)
+	}
+	return now < r.slowMemberDeadline
 }
 
 func (r *checkRound) isComplete() bool { return r.nextItem == len(r.holders) && len(r.rebuilds) == 0 }
