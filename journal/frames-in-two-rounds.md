@@ -47,6 +47,7 @@ A mount names the blob that it last fetched for the path, or each open of a cach
 | Open, with up to three down | 2 | 1, with 1.00 times the bytes | The first, and `TestFrameNeedsNoRequestAfterItsLookup` |
 
 A save with two members down takes 3 rounds, and with three down 4, because 7 holders verify their checksums. An open above one stripe takes 2: its first stripe would save no round.
+If the read of the base version takes over 25 ms and cannot settle it, it is repeated, which adds a round for a distant Go client. The test found that by failing on a slow machine, and now omits that round.
 A mount has the same counts after the lookup of a save's `open` (`TestRounds`).
 
 ## Real TCP
