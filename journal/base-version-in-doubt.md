@@ -56,6 +56,21 @@ A coordinator and a member that are only slow look the same until they answer, s
 
 **The cost** is that second for the allocation's queued writes in the last row and in schedule B, if one of them writes a path of the batch. A log has up to one more entry for each batch.
 
+## Certificates
+
+A deletion, the commit of an upload and a save of two rounds are decided by 7 certificates. Schedules A and B exist for those too, but their rule counted a silent member as a holder.
+So it chose the other answer, [a silent lost update](bugs/open-stalled-write-in-format-4.md). Its slack for an old disk gave that even while all ten members ran, once a recovery had committed the batch.
+
+| Option | Paused writer on six | Acknowledged, and then the coordinator and a holder fail |
+|---|---|---|
+| Keep that rule | Lost update | Right |
+| Members report since when they have run, so that four of them refute a committed batch. Not built | Lost update if one member is down | Right |
+| **A certificate of format 5 is a vote, like an `Accept` of width 3** | Right | False conflict |
+
+Without dates, the last row would have cost a false conflict after a single fault. With them it needs two at once, and a repetition succeeds, whereas the lost update is silent.
+So one rule now covers every write. This is a trade: release 0.2.0 has no such false conflict, and tolerates one old disk even without a commit.
+`TestStalledCertificateOfAPausedWriterConflicts` has 12 cases. The model and the simulator each catch the mutant that trusts a certificate.
+
 ## Wrong guesses
 
 - The first version waited for any ambiguous batch. A write then waited for its own earlier copy, which the slack for clock rates had dated before its start.
@@ -65,6 +80,7 @@ A coordinator and a member that are only slow look the same until they answer, s
 
 ## Evidence
 
+With certificates as votes, the simulator passed 12,000 further schedules. Two earlier mutants, without the abandonment and without the late decision, then survived at version 5, so their tests also run at version 4.
 `test/model/conflicts` and the simulator require success if a reporter has the date, and each catches the mutant that ignores it. The model also catches a date that omits the lag.
 The checker of `test/faults` no longer excuses a conflict because the write began soon after the acknowledgement, because a controller failed, or after a later put without a fault.
 
@@ -72,4 +88,7 @@ The checker of `test/faults` no longer excuses a conflict because the write bega
 
 - The simulator knows the reporters only for `Prepare`. For a base from a read, it still assumes that any four members were silent. Only the scenario tests check the waits.
 - The checker requires 4 injected faults of nodes, although three healthy members may miss a write. So it is stricter than the promise.
+- A write that seven members have answered counts as acknowledged before its writer has read those replies. To the members that is schedule A with all holders running, so only a further round could tell.
+- A batch of width 2 counts as acknowledged once all but two reporters hold it, because earlier releases decided it on 8.
 - The logs are bounded. A write that first reaches a quorum after 4 s, in an allocation with over 1,000 log entries in each second, is refused if it would replace a file.
+- With `-race` at a load average of 260, the episode `overload` broke P6's limit: of 1,293 writes that failed without a quorum, 595 took over 5 s, and at most 5.5 s. The first failed after the intended 4.4 s, so that fits a lack of CPU, which was not measured.

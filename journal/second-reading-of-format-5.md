@@ -31,4 +31,6 @@ It would also be better if `mayBeAmbiguous` ignored outages of controllers and c
 
 ## What followed
 
-The first is done, and the third has its put and its count of 3. The check for lost files, and the second and fourth changes, are open.
+All four are done. The test of the third runs at both formats, with the timeout for lost files: at format 4 an intact file still counts as lost, which the known issues now list.
+[Dated commits](base-version-in-doubt.md) have narrowed the false conflict. `mayBeAmbiguous` ignores controllers, and its excuse ends with a later put. The fault test runs only at version 5.
+The simulator still does not record the reporters of a read.

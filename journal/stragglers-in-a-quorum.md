@@ -33,3 +33,8 @@ Any request for an installing replica now makes the transfer urgent. In `TestReq
 |---|---|
 | Count installed pages as progress | It turns a refusal, which clients retry, into a wait of the same length. |
 | A straggler stores batches above a gap, and evaluates them later | This would remove the stall. It changes what a holder is, in recovery, reads, state transfers and handovers, and needs its own model. |
+
+## The port of accepts above a gap
+
+Commit 656c6375 has that option, with its model, and it has not been ported. By reading, it adds a field to the stored header, and a case to about 20 files: the tail, reads, catch-up, state transfers, handovers and the release of a slot.
+The state transfer has since been rewritten, and reads now run without the replica's lock. The reply log would also need a member's decided version beside its committed one, because [a commit dates a decision](base-version-in-doubt.md) only once the member has applied it.

@@ -271,6 +271,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Stalled downloads held their read-ahead](stalled-downloads.md)
 - [A stalled reader of the log stopped a server](stalled-log-stops-server.md)
 - [A stalled save of a paused writer is replaced without a conflict](stalled-save-is-replaced.md)
+- Open: [Below format 5, a stalled deletion or second round is replaced without a conflict](open-stalled-write-in-format-4.md)
 - [A save got a false conflict under overload](false-conflict-under-overload.md)
 - [A save was refused because two new members had no logs](admitted-member-refused-save.md)
 - [The status counted a gateway that refused connections](starting-gateway-counted.md)

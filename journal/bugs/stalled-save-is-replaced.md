@@ -45,6 +45,6 @@ The checker of `test/faults` sees no reports. It permits the conflict if four no
 
 **What remains.**
 
-- The holes of format 4: a deletion, and a save that stalls in its second round.
+- [The holes of format 4](open-stalled-write-in-format-4.md): a deletion, and a save that stalls in its second round. Format 5 has since closed them.
 - A save that seven members have answered counts as acknowledged, even if its paused writer has not read the replies. Only a second round could show that.
 - A member that holds an undone batch of width 3 at a version that is since committed counts as a holder of that version, because the report has no hash to compare. This is by reading, and has no test.

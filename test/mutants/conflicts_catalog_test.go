@@ -63,7 +63,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"base-trusts-one-old-disk", "TestOldDiskCausesNoConflict", []edit{{baseBoundFile, "toleratedOldDisks = 1", "toleratedOldDisks = 0"}}},
 	{"base-ignores-certificates", simulatorTest, []edit{
-		{acknowledgementsFile, "max(r.header.Certificate.Version, committed)", "0"},
+		{acknowledgementsFile, ".Version <= r.header.Certificate.Version", ".Version == 0"},
 	}},
 	{"fast-path-above-its-limit", "TestFastPathEndsAtItsLimit", []edit{{widthFile, "entry.batch.NeedsCertificate || ", ""}}},
 	{"log-survives-a-state-transfer", "internal/replication/replica.TestDroppedTailLeavesNoEvidence", []edit{

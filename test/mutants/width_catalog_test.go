@@ -18,12 +18,13 @@ const (
 )
 
 var (
-	tripleOnSix        = []edit{{quorumFile, "return w.getMinFastQuorum()", "return 6"}}
-	tripleIsOverlooked = []edit{{absenceFile, "spareCount := cluster.MemberCount - width.", "spareCount := cluster.MemberCount - Double."}}
-	witnessesNeedSlack = []edit{{absenceFile, "a.WitnessCount > ToleratedCount }", "a.WitnessCount > ToleratedCount+1 }"}}
-	ambiguityIsTrusted = []edit{{baseBoundFile, "Supported: min(supported, possible),", "Supported: possible,"}}
-	dateIsIgnored      = []edit{{baseBoundFile, "min(report.Dated, unrefuted)", "0"}}
-	sixHoldersSuffice  = []edit{{baseBoundFile, "[len(reports)-cluster.WriteQuorum]", "[len(reports)-cluster.DataCount]"}}
+	tripleOnSix         = []edit{{quorumFile, "return w.getMinFastQuorum()", "return 6"}}
+	tripleIsOverlooked  = []edit{{absenceFile, "spareCount := cluster.MemberCount - width.", "spareCount := cluster.MemberCount - Double."}}
+	witnessesNeedSlack  = []edit{{absenceFile, "a.WitnessCount > ToleratedCount }", "a.WitnessCount > ToleratedCount+1 }"}}
+	ambiguityIsTrusted  = []edit{{baseBoundFile, "Supported: min(supported, possible),", "Supported: possible,"}}
+	dateIsIgnored       = []edit{{baseBoundFile, "min(report.Dated, unrefuted)", "0"}}
+	certificateIsNoVote = []edit{{acknowledgementsFile, ", isCertified && batch.Format >= 5:", ":"}}
+	sixHoldersSuffice   = []edit{{baseBoundFile, "[len(reports)-cluster.WriteQuorum]", "[len(reports)-cluster.DataCount]"}}
 )
 
 var _ = registerMutants([]mutant{
@@ -39,7 +40,7 @@ var _ = registerMutants([]mutant{
 		{widthFile, "sentWidth < width &&", "sentWidth < min(width, quorum.Double) &&"},
 	}},
 	{"triple-below-format-5", simulatorTest, []edit{{widthFile, "batch.Format >= 5 &&", ""}}},
-	{"log-omits-triple", simulatorTest, []edit{{acknowledgementsFile, "batch.IsDecidedByWriteQuorum()", "batch == nil"}}},
+	{"log-omits-triple", simulatorTest, []edit{{acknowledgementsFile, "case batch.IsDecidedByWriteQuorum(),", "case"}}},
 	{"witnesses-need-slack", certifiedOnSixTest, witnessesNeedSlack},
 	{"witnesses-need-slack-in-model", conflictModelTest, witnessesNeedSlack},
 	{"witnesses-need-slack-in-simulator", simulatorTest, witnessesNeedSlack},
@@ -52,6 +53,9 @@ var _ = registerMutants([]mutant{
 	{"six-holders-are-evidence", "TestStalledSaveOfAPausedWriterConflicts", sixHoldersSuffice},
 	{"holders-are-no-evidence-in-simulator", simulatorTest, []edit{{baseBoundFile, "return r.Held", "return 0"}}},
 	{"commit-is-no-evidence-in-model", conflictModelTest, []edit{{baseBoundFile, "report.Committed,", "0*report.Committed,"}}},
+	{"silent-member-has-the-certificate", "TestStalledCertificateOfAPausedWriterConflicts", certificateIsNoVote},
+	{"silent-member-has-the-certificate-in-simulator", simulatorTest, certificateIsNoVote},
+	{"certified-batch-has-no-date", "TestCommitOfACertifiedBatchHasADate", []edit{{termBaseFile, "m.certified >= batch.Version || ", ""}}},
 	{"date-is-no-evidence-in-model", conflictModelTest, dateIsIgnored},
 	{"date-is-no-evidence-in-simulator", simulatorTest, dateIsIgnored},
 	{"date-outweighs-four-members", "TestDateDoesNotOutweighFourMembersThatLackedTheBatch", []edit{

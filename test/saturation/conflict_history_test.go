@@ -45,14 +45,27 @@ func writeRandomly(ctx context.Context, allocation *client.Allocation, random *r
 	return w
 }
 
+// mayLackCommit reports whether the acknowledged write w may have lost its commit to one of the faults that began at faultTimes.
+func (w timedWrite) mayLackCommit(faultTimes []time.Time) bool {
+	const commitDelay = 250 * time.Millisecond
+	return slices.ContainsFunc(faultTimes, func(faultTime time.Time) bool { return faultTime.Sub(w.endedAt).Abs() < commitDelay })
+}
+
 // checkConflictHistory requires an overlapping write for each conflict, and no two successes that overlap by more than maxOverlap.
-func checkConflictHistory(t *testing.T, writes []timedWrite, maxOverlap time.Duration) {
+// The exception in docs/guarantees.md applies to the last acknowledged write, if it was next to a fault of 4 members at quorumLosses.
+func checkConflictHistory(t *testing.T, writes []timedWrite, quorumLosses []time.Time, maxOverlap time.Duration) {
 	counts, longestOverlap := map[string]int{}, time.Duration(0)
 	for index, w := range writes {
 		switch {
 		case errors.Is(w.err, client.ErrConcurrentWrite):
 			counts["conflict"]++
-			if !slices.ContainsFunc(writes, func(other timedWrite) bool {
+			var predecessor timedWrite
+			for _, other := range writes {
+				if other.err == nil && other.path == w.path && other.endedAt.Before(w.startedAt) && other.endedAt.After(predecessor.endedAt) {
+					predecessor = other
+				}
+			}
+			if !predecessor.mayLackCommit(quorumLosses) && !slices.ContainsFunc(writes, func(other timedWrite) bool {
 				// A write with an unknown outcome may be decided by the next recovery.
 				isPending := errors.Is(other.err, client.ErrOutcomeUnknown) && w.startedAt.Sub(other.endedAt) < 10*time.Second
 				return other.path == w.path && other.startedAt.Before(w.endedAt) && (isPending || other.err == nil && other.endedAt.After(w.startedAt))
@@ -109,11 +122,15 @@ func TestConflictsMatchOverlapsDuringFaults(t *testing.T) {
 		})
 	}
 	random := rand.New(rand.NewPCG(1, 1))
+	var quorumLosses []time.Time
 	for round := range 42 {
 		random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		gateway := fmt.Sprint("gateway-", random.IntN(2))
 		targets := [][]string{members[:3], members[:4], {gateway}, members[:4], members[:3], members, {gateway}}[round%7]
 		t.Logf("%s: fault %d on %v", time.Now().Format(time.StampMicro), round%7, targets)
+		if len(targets) > 3 {
+			quorumLosses = append(quorumLosses, time.Now())
+		}
 		if round%7 < 4 {
 			c.Pause(targets...)
 			time.Sleep(faultDuration / 2)
@@ -131,5 +148,5 @@ func TestConflictsMatchOverlapsDuringFaults(t *testing.T) {
 	}
 	stopWriters()
 	writers.Wait()
-	checkConflictHistory(t, writes, faultDuration/4)
+	checkConflictHistory(t, writes, quorumLosses, faultDuration/4)
 }

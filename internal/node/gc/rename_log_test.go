@@ -169,25 +169,31 @@ func TestSnapshotRetainsNoRenameOfAFileThatItLacks(t *testing.T) {
 }
 
 func TestDeletionAtARotatedPathFreesSpaceAfterADeletedSnapshotWithoutThreeMembers(t *testing.T) {
-	f := newSpreadFixture(t, spreadUploadTimeout)
-	f.overwriteFile("log", 1)
-	f.createSnapshot(history.Snapshot{Name: "nightly"})
-	f.overwriteFile("log", 1)
-	f.renameFile("log", "log.1")
-	f.Clock.Advance(time.Minute)
-	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log.1"})
-	f.requireFragmentCount(time.Minute, 1)
+	runInEachFormat(t, func(t *testing.T, format history.Format) {
+		f := spreadAllocation(t, newFixtureInFormat(t, format, time.Second), spreadUploadTimeout)
+		f.Collection.Timeouts.LostFile = time.Minute
+		f.RestartNodes(f.Group.GetNodes()...)
+		f.Clock.Advance(time.Minute)
+		f.overwriteFile("log", 1)
+		f.createSnapshot(history.Snapshot{Name: "nightly"})
+		f.overwriteFile("log", 1)
+		f.renameFile("log", "log.1")
+		f.Clock.Advance(time.Minute)
+		f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log.1"})
+		f.requireFragmentCount(time.Minute, 1)
 
-	f.overwriteFile("log", 1)
-	f.KillNodes(8, 9, 10)
-	f.overwriteFile("log", 1)
-	f.renameFile("log", "log.1")
-	f.overwriteFile("log", 5)
-	f.deleteSnapshot("nightly")
-	f.Clock.Advance(time.Minute)
-	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log"})
-	// The rotated file remains, and the two versions that precede it at the path.
-	f.requireFragmentCount(time.Minute, 3)
+		f.overwriteFile("log", 1)
+		f.KillNodes(8, 9, 10)
+		f.overwriteFile("log", 1)
+		f.renameFile("log", "log.1")
+		f.overwriteFile("log", 5)
+		f.deleteSnapshot("nightly")
+		f.Clock.Advance(time.Minute)
+		f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "log"})
+		// The rotated file remains, and the two versions that precede it at the path.
+		// A file that counted as lost would release those after Timeouts.LostFile. At format 4 that is a known issue.
+		f.requireFragmentCount(10*time.Minute, chooseByFormat(format, 1, 3))
+	})
 }
 
 func TestDeletedCopiesAreReleasedWithoutACheckOfHolders(t *testing.T) {

@@ -75,10 +75,26 @@ var firstWrites = map[string]func(*nodetest.Client) *coordinator.Submission{
 type overlapTest func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, firstWrite *coordinator.Submission)
 
 func runForEachPairOfWriters(t *testing.T, run overlapTest) {
+	runPairsAtVersion(t, wire.MaxVersion, run)
+}
+
+// runPairsAtEachVersion includes cluster version 4, at which only its coordinator's messages refute a stalled certificate.
+func runPairsAtEachVersion(t *testing.T, run overlapTest) {
+	for _, version := range []wire.Version{4, wire.MaxVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { runPairsAtVersion(t, version, run) })
+	}
+}
+
+func runPairsAtVersion(t *testing.T, version wire.Version, run overlapTest) {
 	for writerName, makeSecondWriter := range secondWriters {
 		for writeName, makeFirstWrite := range firstWrites {
 			t.Run(fmt.Sprint(writerName, ", ", writeName), func(t *testing.T) {
-				c, first := startCluster(t)
+				c := nodetest.NewCluster(t, 1)
+				c.ClusterVersions = map[cluster.NodeID]wire.Version{}
+				for id := range c.Nodes {
+					c.ClusterVersions[id] = version
+				}
+				first := c.NewClient(c.CreateAllocation())
 				second := makeSecondWriter(c, first)
 				c.Clock.Advance(10 * time.Millisecond)
 				run(t, c, [2]*nodetest.Client{first, second}, makeFirstWrite(first))
@@ -121,7 +137,7 @@ func requireConflictWindow(t *testing.T, downNodes ...cluster.NodeID) {
 // The six running members hold the first write, exactly as if the paused ones had acknowledged it too.
 func TestWriteConflictsWithOneThatWaitsForAQuorum(t *testing.T) {
 	for _, offset := range []time.Duration{time.Millisecond, 700 * time.Millisecond} {
-		runForEachPairOfWriters(t, func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, submission *coordinator.Submission) {
+		runPairsAtEachVersion(t, func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, submission *coordinator.Submission) {
 			pausedNodes := []cluster.NodeID{1, 2, 3, 4}
 			for _, id := range pausedNodes {
 				c.Nodes[id].Pause()
@@ -190,7 +206,7 @@ func commitDelayedPut(t *testing.T, c *nodetest.Cluster, client *nodetest.Client
 
 // The first write is on six members when the second begins, and is acknowledged while the second waits for a lookup.
 func TestDelayedWriteConflictsWithOneThatWasUndecidedAtItsStart(t *testing.T) {
-	runForEachPairOfWriters(t, func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, submission *coordinator.Submission) {
+	runPairsAtEachVersion(t, func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, submission *coordinator.Submission) {
 		for id := cluster.NodeID(7); id <= 10; id++ {
 			c.Nodes[id].Pause()
 		}

@@ -178,14 +178,26 @@ func (c *Coordinator) announceAbandonment(t *term) {
 	}
 }
 
-// recordDecisionLags lets the acceptors date the decision of entry, if W Accepts decide it. Each of them can then prove
-// that it preceded a write, although other acceptors have failed and the Commit arrives only after the write's start.
+// recordVotes follows each positive reply to Accept or Certify. A kept batch gets no date, because a member may have voted for it long ago.
+func (t *term) recordVotes(slot cluster.Slot, now time.Duration) {
+	m := &t.members[slot]
+	for _, entry := range t.getUndecided() {
+		batch := entry.batch
+		isVote := m.certified >= batch.Version || (m.accepted >= batch.Version && batch.IsDecidedByWriteQuorum())
+		if isVote && batch.Format >= 5 && batch.Ballot == t.ballot && !entry.voters.Has(slot) {
+			entry.voters.Add(slot)
+			entry.votedAt[slot] = now
+		}
+	}
+}
+
+// recordDecisionLags lets the voters of entry date its decision. Each of them can then prove that it
+// preceded a write, although other voters have failed and the Commit arrives only after the write's start.
 func (t *term) recordDecisionLags(entry *chainEntry, now time.Duration) {
-	isDated := t.getFastQuorum(entry) == cluster.WriteQuorum
-	for slot := range t.members {
+	for slot := range cluster.AllSlots.All() {
 		m := &t.members[slot]
-		if m.decisionLag = 0; isDated && m.accepted >= entry.batch.Version {
-			m.decisionLag = max(wire.GetAge(now, entry.acceptedAt[slot]), time.Nanosecond)
+		if m.decisionLag = 0; entry.voters.Has(slot) {
+			m.decisionLag = max(wire.GetAge(now, entry.votedAt[slot]), time.Nanosecond)
 		}
 	}
 }

@@ -98,7 +98,7 @@ func TestDoubtWaitsForASlowHolder(t *testing.T) {
 		d.beginSave()
 		// A recovery's commit has no date.
 		d.completeWrite(allButFirst)
-		d.runWithoutFirstMember(minDoubtWait*9/10)
+		d.runWithoutFirstMember(minDoubtWait * 9 / 10)
 		d.requireStatus(allMembers, history.StatusOK)
 	})
 }
@@ -110,7 +110,7 @@ func TestDoubtWaitsForADelayedCommit(t *testing.T) {
 		d.beginSave()
 		// Member 7 accepts the batch after its decision, so its Commit has no date.
 		writer.deliver(0, "7")
-		d.runWithoutFirstMember(minDoubtWait*3/4)
+		d.runWithoutFirstMember(minDoubtWait * 3 / 4)
 		writer.deliver(wire.KindCommit, allButFirst)
 		d.requireStatus(allButFirst, history.StatusOK)
 	})
@@ -124,6 +124,26 @@ func TestDatedCommitReplacesTheLogsOfRestartedHolders(t *testing.T) {
 		writer.deliver(wire.KindCommit, firstSeven)
 		d.requireStatus(allMembers, history.StatusOK)
 	})
+}
+
+func TestCommitOfACertifiedBatchHasADate(t *testing.T) {
+	for _, content := range []string{"", narrowContent} {
+		runDoubtTest(t, func(d *doubtTest) {
+			d.origin.setHealth("0", wire.HealthDown)
+			writer, first := d.newClient(), makePut("x", content)
+			if content == "" {
+				first.Payloads = nil
+			}
+			write := writer.submit(first)
+			writer.prepare(allMembers)
+			writer.deliver(wire.KindAccept, firstSeven)
+			writer.certify(firstSeven)
+			write.requireApplied()
+			d.beginSave()
+			writer.deliver(wire.KindCommit, allButFirst)
+			d.requireStatus(allButFirst, history.StatusOK)
+		})
+	}
 }
 
 func TestPiggybackedCommitHasADate(t *testing.T) {
@@ -148,7 +168,7 @@ func TestDecisionAfterTheStartIsAConflictWithoutAWait(t *testing.T) {
 		writer.deliver(wire.KindAccept, "0")
 		first.requireApplied()
 		writer.deliver(0, allButFirst)
-		d.runWithoutFirstMember(minDoubtWait/10)
+		d.runWithoutFirstMember(minDoubtWait / 10)
 		d.write.requireStatus(history.StatusConflict)
 	})
 }
@@ -187,7 +207,7 @@ func TestDoubtAboutAnotherPathDelaysNoWrite(t *testing.T) {
 	d.origin = d.newClient()
 	d.origin.options.WaitForAllMembers = false
 	write := d.origin.put("y", "second")
-	d.runWithoutFirstMember(minDoubtWait/10)
+	d.runWithoutFirstMember(minDoubtWait / 10)
 	write.requireApplied()
 }
 

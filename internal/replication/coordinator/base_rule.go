@@ -80,7 +80,7 @@ type Base struct {
 	IsUncertain bool
 	// isSettled means that Version was decided by then, so that no further report can lower it.
 	isSettled bool
-	// isAmbiguous means that Version omits a batch of width 3 for lack of positive evidence, which a further report may give.
+	// isAmbiguous means that Version omits a batch of format 5 for lack of positive evidence, which a further report may give.
 	isAmbiguous bool
 	// maxVersion is the highest that may have been acknowledged.
 	maxVersion uint64
@@ -98,13 +98,13 @@ func (r baseReports) findBase(startedAt time.Duration, known knownHistory) Base 
 	for _, report := range r {
 		sent, isExact := report.findEntry(startedAt)
 		// The member may have held a batch that was undone, and whose version a later write has taken.
-		heldVersion, commonVersion := max(sent.Accepted, sent.Certified, sent.Triple, sent.Committed), known.findCommonVersion(report.log)
+		heldVersion, commonVersion := max(sent.Accepted, sent.Certified, sent.Voted, sent.Committed), known.findCommonVersion(report.log)
 		possibleVersion = max(possibleVersion, min(heldVersion, max(commonVersion, known.decidedVersion)))
-		tripleVersion := min(sent.Triple, max(commonVersion, known.decidedVersion))
-		assumed.addEvidence(report.slot, tripleVersion, sent.Committed)
+		votedVersion := min(sent.Voted, max(commonVersion, known.decidedVersion))
+		assumed.addEvidence(report.slot, votedVersion, sent.Committed)
 		if isExact {
 			provenVersion = max(provenVersion, min(heldVersion, commonVersion))
-			lowest.addEvidence(report.slot, tripleVersion, sent.Committed)
+			lowest.addEvidence(report.slot, votedVersion, sent.Committed)
 			lowest.addDate(report.slot, max(sent.Dated, sent.Committed), report.log.Committed)
 		}
 		if earlier, isKnown := report.log.FindEntry(report.receivedAt - startedAt); isKnown {
@@ -138,7 +138,7 @@ func (r baseReports) findUncommitted(startedAt time.Duration, baseVersion, maxVe
 	for _, report := range r {
 		sent, isExact := report.findEntry(startedAt)
 		uncommitted.Remove(report.slot)
-		if isExact && min(max(sent.Accepted, sent.Certified, sent.Triple), maxVersion) > max(baseVersion, report.log.Committed) {
+		if isExact && min(max(sent.Accepted, sent.Certified, sent.Voted), maxVersion) > max(baseVersion, report.log.Committed) {
 			uncommitted.Add(report.slot)
 		}
 	}
@@ -156,10 +156,10 @@ type lowestReports struct {
 func (l *lowestReports) addEntry(slot cluster.Slot, sent wire.Acknowledgements) {
 	report := &l.reports[slot]
 	if l.reporters.Has(slot) {
-		sent.LimitToEntry(wire.Acknowledgements{Accepted: report.Accepted, Certified: report.Certified, Triple: report.Triple})
+		sent.LimitToEntry(wire.Acknowledgements{Accepted: report.Accepted, Certified: report.Certified, Voted: report.Voted})
 	}
 	l.reporters.Add(slot)
-	report.Accepted, report.Certified, report.Triple = sent.Accepted, sent.Certified, sent.Triple
+	report.Accepted, report.Certified, report.Voted = sent.Accepted, sent.Certified, sent.Voted
 }
 
 func (l *lowestReports) addEvidence(slot cluster.Slot, held, committed uint64) {
@@ -201,7 +201,7 @@ func (r baseReports) findWitnessedBound(startedAt time.Duration, known knownHist
 		var lacking cluster.SlotSet
 		for _, report := range r {
 			sent, _ := report.findEntry(startedAt)
-			if known.witnesses[index].Has(report.slot, report.runID) && max(sent.Accepted, sent.Certified, sent.Triple) < version {
+			if known.witnesses[index].Has(report.slot, report.runID) && max(sent.Accepted, sent.Certified, sent.Voted) < version {
 				lacking.Add(report.slot)
 			}
 		}

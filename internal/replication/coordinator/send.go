@@ -93,12 +93,8 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		}
 		c.isBusy.Store(reply.IsBusy)
 		m.memberTime, m.repliedAt = reply.Elapsed, c.now
-		for _, entry := range t.getEntriesAbove(m.accepted) {
-			if entry.batch.Version <= last {
-				entry.acceptedAt[slot] = c.now
-			}
-		}
 		m.accepted = max(m.accepted, last)
+		t.recordVotes(slot, c.now)
 		t.upgrade.recordOffer(slot, reply.OfferedFormat)
 		for _, entry := range t.getUndecided() {
 			if index := entry.batch.Version - first; entry.batch.Version >= first && index < uint64(len(reply.Outcomes)) {
@@ -180,7 +176,9 @@ func (c *Coordinator) sendCertificates(t *term, health groupHealth) {
 		c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
 			c.beginEvent()
 			defer c.endEvent()
-			c.handleAcceptReply(t, slot, head.Version, reply, err)
+			if c.handleAcceptReply(t, slot, head.Version, reply, err) {
+				t.recordVotes(slot, c.now)
+			}
 		})
 		c.recordSend(t, slot)
 	}

@@ -82,8 +82,9 @@ type chainEntry struct {
 	// outcomes has more than one element only if a member's state has diverged.
 	outcomes                 []countedOutcome
 	createdAt, certifiableAt time.Duration
-	// acceptedAt has the arrival of each acceptor's first reply.
-	acceptedAt [cluster.MemberCount]time.Duration
+	// voters have sent a reply that counts as wire.Acknowledgements.Voted. votedAt has the arrival of each one's first.
+	voters  cluster.SlotSet
+	votedAt [cluster.MemberCount]time.Duration
 }
 
 type countedOutcome struct {

@@ -136,20 +136,23 @@ func TestSaveOnSixMembersConflictsWithAnOverlappingOne(t *testing.T) {
 
 func TestOldDiskAmongSevenHoldersCausesNoConflictAfterACommit(t *testing.T) {
 	for committers, expected := range map[string]history.Status{"": history.StatusConflict, "6": history.StatusOK} {
-		s := newScenarioOfVersion5(t)
-		acknowledgeSave(s).deliver(wire.KindCommit, committers)
-		s.revertFirstMember()
-		other := s.newClient()
-		write := other.put("x", "second")
-		other.run(allMembers)
-		write.requireStatus(expected)
+		for _, content := range []string{"first", narrowContent} {
+			s := newScenarioOfVersion5(t)
+			s.decideWrite(firstSeven, "x", content).deliver(wire.KindCommit, committers)
+			s.revertFirstMember()
+			other := s.newClient()
+			write := other.put("x", "second")
+			other.run(allMembers)
+			write.requireStatus(expected)
+		}
 	}
 }
 
-// A batch without inline content has its certificate in its Accept, so only its witnesses show that it waits for a quorum.
+// A batch without inline content has its certificate in its Accept, so at format 4 only its witnesses show that it waits for a quorum.
 func TestCertifiedBatchOnSixMembersConflictsUnlessOneHasAnOldDisk(t *testing.T) {
 	for holders, expected := range map[string]history.Status{"123456": history.StatusConflict, firstSeven: history.StatusOK} {
-		s := newScenarioOfVersion5(t)
+		s := newScenario(t)
+		s.clusterVersion = 4
 		writer := s.newClient()
 		writer.putEmpty("x")
 		writer.prepare(allMembers)

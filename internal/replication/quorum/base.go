@@ -11,17 +11,17 @@ const toleratedOldDisks = 1
 
 // BaseReport is what one member had acknowledged when a write began. wire.Acknowledgements defines the first three versions.
 type BaseReport struct {
-	Accepted, Certified, Triple uint64
-	// Held, Committed and Dated are positive evidence: Triple, Committed and Dated from a log that reaches back to that instant.
+	Accepted, Certified, Voted uint64
+	// Held, Committed and Dated are positive evidence: Voted, Committed and Dated from a log that reaches back to that instant.
 	Held, Committed, Dated uint64
 }
 
 // BaseBounds limits the last version that was decided when a write began.
 type BaseBounds struct {
-	// No version above Possible was decided. Those between Supported and Possible are ambiguous: only Accepts of width 3 may have
+	// No version above Possible was decided. Those between Supported and Possible are ambiguous: only votes of format 5 may have
 	// decided them, and the reports have no positive evidence. A batch that waits for its seventh member gives the same reports.
 	Supported, Possible uint64
-	// No version above Unrefuted had W such Accepts, unless a reporter has lost one.
+	// No version above Unrefuted had W votes, unless a reporter has lost one.
 	Unrefuted uint64
 }
 
@@ -43,12 +43,12 @@ func FindBaseBounds(reports []BaseReport) BaseBounds {
 		return max(sortVersions(getAccepted)[MaxOldDiskCount], sortVersions(getCertified)[ToleratedCount+toleratedOldDisks])
 	}
 	possible := findBound(
-		func(r BaseReport) uint64 { return max(r.Accepted, r.Triple) }, func(r BaseReport) uint64 { return max(r.Certified, r.Triple) })
+		func(r BaseReport) uint64 { return max(r.Accepted, r.Voted) }, func(r BaseReport) uint64 { return max(r.Certified, r.Voted) })
 	supported := findBound(func(r BaseReport) uint64 { return r.Accepted }, func(r BaseReport) uint64 { return r.Certified })
 	if len(reports) >= cluster.WriteQuorum {
 		supported = max(supported, sortVersions(func(r BaseReport) uint64 { return r.Held })[len(reports)-cluster.WriteQuorum])
 	}
-	unrefuted := sortVersions(func(r BaseReport) uint64 { return r.Triple })[ToleratedCount]
+	unrefuted := sortVersions(func(r BaseReport) uint64 { return r.Voted })[ToleratedCount]
 	for _, report := range reports {
 		// A date is too early by the travel time of a reply, so it only replaces the reports of silent members.
 		supported = max(supported, report.Committed, min(report.Dated, unrefuted))

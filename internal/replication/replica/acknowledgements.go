@@ -51,25 +51,31 @@ type unsentReply struct {
 // getStoredAcknowledgements returns what the member will have acknowledged once all its writes are synced.
 func (r *Replica) getStoredAcknowledgements() (stored wire.Acknowledgements, isVoting bool) {
 	head, committed := r.GetHead(), r.GetCommitted().Version
-	stored = wire.Acknowledgements{Accepted: head.Version, Certified: max(r.header.Certificate.Version, committed), Committed: committed}
-	stored.Triple = committed
+	stored = wire.Acknowledgements{Accepted: head.Version, Certified: committed, Voted: committed, Committed: committed}
 	for index := range r.tail {
-		if batch := r.tail[index].batch; batch.IsDecidedByWriteQuorum() {
-			stored.Triple = batch.Version
+		switch batch, isCertified := r.tail[index].batch, r.tail[index].batch.Version <= r.header.Certificate.Version; {
+		case batch.IsDecidedByWriteQuorum(), isCertified && batch.Format >= 5:
+			stored.Voted = batch.Version
+		case isCertified:
+			stored.Certified = batch.Version
 		}
 	}
 	// Each Accept and Certify stores a certificate, so its ballot is the highest that the member has acknowledged.
 	if limit := &r.replies.fastPath; limit.ballot == r.header.Certificate.Ballot && limit.head == head {
 		stored.Accepted = min(head.Version, max(limit.version, committed))
 	}
-	// A batch of width 3 counts only as Triple, for which a silent member is no evidence.
-	for stored.Accepted > committed && r.tail[stored.Accepted-committed-1].batch.IsTriple {
+	for stored.Accepted > committed && needsVotes(r.tail[stored.Accepted-committed-1].batch) {
 		stored.Accepted--
 	}
 	if abandonment := &r.replies.abandonment; abandonment.Ballot == r.header.Certificate.Ballot {
 		stored.LimitVersions(max(abandonment.Version, committed))
 	}
 	return stored, !r.isJoining() && !r.header.Installing
+}
+
+// needsVotes reports whether batch counts only as Voted, for which a silent member is no evidence.
+func needsVotes(batch *history.SealedBatch) bool {
+	return batch.IsTriple || (batch.Format >= 5 && batch.NeedsCertificate)
 }
 
 // StartReplyLog begins the log of a replica that has just been loaded, and has not changed since the elapsed time unchangedSince.

@@ -12,10 +12,10 @@ import (
 // Acknowledgements summarizes the replies to Accept and Certify that a member had sent by some instant.
 // If the member contributed to the decision of a version before then, the field of that decision's path is at least that version.
 type Acknowledgements struct {
-	// The Accepts of all members may decide Accepted, and the certificates of W members Certified.
+	// The Accepts of all members may decide Accepted, and the certificates of W members Certified, which omits tentative batches of format 5.
 	Accepted, Certified uint64
-	// Triple is the last batch that is committed, or that has width 3, so that the Accepts of W members decide it.
-	Triple uint64
+	// Voted is the last batch that is committed, or that has format 5 and a vote: an Accept of width 3 or a certificate. W votes decide it.
+	Voted uint64
 	// Committed was known to be decided.
 	Committed uint64
 	// Dated had been decided too, according to a Commit.DecisionLag that arrived later.
@@ -24,12 +24,12 @@ type Acknowledgements struct {
 
 // LimitVersions lowers each version except Committed and Dated to at most version.
 func (a *Acknowledgements) LimitVersions(version uint64) {
-	a.LimitToEntry(Acknowledgements{Accepted: version, Certified: version, Triple: version})
+	a.LimitToEntry(Acknowledgements{Accepted: version, Certified: version, Voted: version})
 }
 
 // LimitToEntry lowers each version except Committed and Dated to at most that of limit.
 func (a *Acknowledgements) LimitToEntry(limit Acknowledgements) {
-	a.Accepted, a.Certified, a.Triple = min(a.Accepted, limit.Accepted), min(a.Certified, limit.Certified), min(a.Triple, limit.Triple)
+	a.Accepted, a.Certified, a.Voted = min(a.Accepted, limit.Accepted), min(a.Certified, limit.Certified), min(a.Voted, limit.Voted)
 }
 
 // GetAge returns the time since startedAt, for use on the monotonic clock of another process.
@@ -71,7 +71,7 @@ func (l *ReplyLog) Code(c *codec.Codec) {
 		codec.Uint(c, &entry.Certified)
 		codec.Uint(c, &entry.Committed)
 		if c.HasVersion(5) {
-			codec.Uint(c, &entry.Triple)
+			codec.Uint(c, &entry.Voted)
 			codec.Uint(c, &entry.Dated)
 		}
 	})

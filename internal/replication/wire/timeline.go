@@ -72,10 +72,10 @@ func (t *Timeline) LimitVersionsBefore(version uint64, instant time.Duration) {
 	}
 }
 
-// DateDecision records that the committed version was decided lag after the first entry that has it as Triple, and by now.
+// DateDecision records that the committed version was decided lag after the first entry that has it as Voted, and by now.
 func (t *Timeline) DateDecision(version uint64, lag, now time.Duration) {
 	replyIndex := len(t.entries)
-	for replyIndex > 0 && t.entries[replyIndex-1].Triple >= version {
+	for replyIndex > 0 && t.entries[replyIndex-1].Voted >= version {
 		replyIndex--
 	}
 	if replyIndex == len(t.entries) {

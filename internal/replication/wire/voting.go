@@ -247,7 +247,7 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 type Commit struct {
 	Allocation cluster.AllocationID
 	Decided    history.Head
-	// DecisionLag, unless 0, is the time from the arrival of the receiver's reply for Decided until W such replies had decided it.
+	// DecisionLag, unless 0, is the time from the arrival of the receiver's vote for Decided until its decision.
 	DecisionLag time.Duration
 	// Missed names members that may lack a batch. It is a hint for repair.
 	Missed cluster.SlotSet

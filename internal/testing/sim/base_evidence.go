@@ -8,7 +8,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// A batch that only Accepts of width 3 have decided is at or below a base version only on positive evidence:
+// A batch of format 5 that only W votes have decided is at or below a base version only on positive evidence:
 // W reporters held it when the write began, one had committed it, or one has since received a Commit that dates its decision
 // before then. This file gives conflicts.go both sides of that rule.
 
@@ -81,9 +81,9 @@ func (m *allocationModel) hasReportedEvidence(receiver *process, version uint64)
 	return holderCount >= cluster.WriteQuorum || committedCount > 0
 }
 
-// captureMemberStates returns what each running, voting member has acknowledged, or nil unless the declared batch has width 3.
+// captureMemberStates returns what each running, voting member has acknowledged, or nil unless the declared batch has format 5.
 func (m *allocationModel) captureMemberStates() map[*machine]memberState {
-	if m.declared == 0 || !m.versions[m.declared].batch.IsDecidedByWriteQuorum() {
+	if m.declared == 0 || m.versions[m.declared].batch.Format < 5 {
 		return nil
 	}
 	ballot, states := m.versions[m.declared].batch.Ballot, map[*machine]memberState{}
@@ -92,6 +92,7 @@ func (m *allocationModel) captureMemberStates() map[*machine]memberState {
 		if holder.process != nil && !holder.process.isDead && holder.disk.getHeader(m).IsVoting(m.id, member.JoinEpoch) {
 			state := holder.getMemberState(m)
 			state.held, state.runID = min(state.held, m.ballots[ballot].accepted[slot]), holder.process.runID
+			state.certified = min(state.certified, m.ballots[ballot].certified[slot])
 			states[holder] = state
 		}
 	}
@@ -108,19 +109,19 @@ func (a *attempt) recordAmbiguity(batch *history.SealedBatch) {
 	}
 	version := o.declaredAtStart
 	for ; version > o.unambiguousAtStart && o.statesAtStart != nil; version-- {
-		holderCount, committedCount, isDated := 0, 0, false
+		// Without a certificate, any other batch was decided only as an ancestor, so its holders prove nothing.
+		isTriple := m.versions[version].batch.IsDecidedByWriteQuorum()
+		voterCount, committedCount, isDated := 0, 0, false
 		for slot := range reporters.All() {
 			member := m.group.machines[m.group.epochs[batch.Ballot.Epoch].Members[slot].Node]
 			state, exists := o.statesAtStart[member]
 			if exists && member.process != nil && member.process.runID == state.runID && m.logStartTimes[member] <= o.startTime {
 				isDated = isDated || (silentCount == 0 && a.hasDatedReport(member, slot, version))
-				holderCount += countTrue(state.held >= version)
+				voterCount += countTrue(state.certified >= version || (isTriple && state.held >= version))
 				committedCount += countTrue(state.committed >= version)
 			}
 		}
-		// Any other batch was decided only as an ancestor, so its holders prove nothing.
-		isTriple := m.versions[version].batch.IsDecidedByWriteQuorum()
-		if (isTriple && holderCount-silentCount >= cluster.WriteQuorum) || committedCount > silentCount {
+		if voterCount-silentCount >= cluster.WriteQuorum || committedCount > silentCount {
 			break
 		}
 		// An old disk may be the fourth member that lacked the batch.

@@ -176,7 +176,7 @@ func (c *call) recordWitness() {
 
 // isProvenUnacknowledged reports whether the witnesses rule out each path of a decision of base, an ancestor of batch,
 // even if one has lost a certificate, or two a batch. A tentative batch's own witnesses have lost nothing.
-// The Accepts of width 3 count only on positive evidence in the reports to p.
+// The votes of format 5 count only on positive evidence in the reports to p.
 func (a *attempt) isProvenUnacknowledged(p *process, batch *history.SealedBatch, base, decidedVersion uint64) bool {
 	lackingCount, uncertifiedCount, lackingRunCount := 0, 0, 0
 	for slot := range a.witnesses.All() {
@@ -187,6 +187,9 @@ func (a *attempt) isProvenUnacknowledged(p *process, batch *history.SealedBatch,
 			a.model.findBatch(batch, base).Witnesses.Has(slot, state.runID))
 	}
 	isCertifiable := cluster.MemberCount-uncertifiedCount+1 >= cluster.WriteQuorum
+	if base > 0 && a.model.findBatch(batch, base).Format >= 5 {
+		isCertifiable = isCertifiable && a.model.hasReportedEvidence(p, base)
+	}
 	allowsFastPath := lackingCount <= 2 && base <= a.model.lastNonTripleVersion
 	if a.model.hasTripleBatch && lackingCount <= 4 && a.model.hasReportedEvidence(p, base) {
 		allowsFastPath = true

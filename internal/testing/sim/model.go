@@ -40,7 +40,7 @@ type allocationModel struct {
 	widelyStored uint64
 	// hasTripleBatch means that a batch of width 3 has been sent.
 	hasTripleBatch bool
-	// unambiguousVersion is the highest one that was decided without the fast path of width 3.
+	// unambiguousVersion is the highest one that was decided by all members, or by certificates below format 5.
 	unambiguousVersion uint64
 	// lastNonTripleVersion is the highest version of a batch of width 1 or 2 that has been sent.
 	lastNonTripleVersion uint64

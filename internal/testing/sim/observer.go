@@ -213,7 +213,11 @@ func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 	slices.Sort(held[:])
 	slices.Sort(certified[:])
 	version := certified[cluster.MemberCount-cluster.WriteQuorum]
-	b.model.unambiguousVersion = max(b.model.unambiguousVersion, version)
+	for dated := version; dated > b.model.unambiguousVersion; dated-- {
+		if b.model.batches[b.model.findAncestor(b.head, dated).Hash].Format < 5 {
+			b.model.unambiguousVersion = dated
+		}
+	}
 	for accepted := held[quorum.ToleratedCount]; accepted > min(version, b.model.widelyStored); accepted-- {
 		batch := b.model.batches[b.model.findAncestor(b.head, accepted).Hash]
 		fastQuorum := batch.GetWidth().GetFastQuorum()

@@ -12,7 +12,7 @@ import (
 const commitDelay = 250 * time.Millisecond
 
 // mayBeAmbiguous reports whether the members that answer later may show neither 7 holders nor the Commit of the acknowledged write.
-// That is the one false conflict which docs/guarantees.md permits. A write of any size may share the batch of a small save.
+// That is the one false conflict which docs/guarantees.md permits.
 func (c *directoryChecker) mayBeAmbiguous(acknowledged, later *record.Operation) bool {
 	if c.faults == nil || !c.mayLackCommit(acknowledged) {
 		return false

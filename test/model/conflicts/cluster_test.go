@@ -19,7 +19,7 @@ type variant struct {
 	keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks bool
 	omitsTripleBatches, ignoresWitnesses, trustsRestartedMembers           bool
 	trustsAmbiguousBatches, ignoresHolders, ignoresCommits                 bool
-	ignoresDates, datesByReply                                             bool
+	ignoresDates, datesByReply, trustsCertificates                         bool
 }
 
 type batch struct {
@@ -41,12 +41,13 @@ func (c chain) countCommon(other chain) (count int) {
 }
 
 // logEntry has the last version held as accepted, and the last of width 2 and of width 3 as double and triple.
-type logEntry struct{ time, accepted, certified, committed, double, triple int }
+// At format 5, triple includes certified. voted is the true last version with either, whatever the variant.
+type logEntry struct{ time, accepted, certified, committed, double, triple, voted int }
 
-// decision is that of version at time, by the Accepts of width 3 of acceptors.
+// decision is that of version at time, by the votes of voters.
 type decision struct {
 	version, time int
-	acceptors     uint
+	voters        uint
 }
 
 type member struct {
@@ -61,11 +62,17 @@ type member struct {
 func (c *cluster) extendLog(m *member) {
 	entry := logEntry{time: c.getTime(), accepted: len(m.history), certified: max(m.certified, m.committed), committed: m.committed}
 	entry.double, entry.triple = m.committed, m.committed
+	if c.isFormat5 && !c.trustsCertificates {
+		entry.triple, entry.certified = entry.certified, m.committed
+	}
+	entry.voted = max(m.certified, m.committed)
 	for index, held := range m.history[m.committed:] {
 		if held.fastQuorum != writeQuorum {
 			entry.double = m.committed + index + 1
-		} else if !c.omitsTripleBatches {
-			entry.triple = m.committed + index + 1
+			continue
+		}
+		if entry.voted = max(entry.voted, m.committed+index+1); !c.omitsTripleBatches {
+			entry.triple = max(entry.triple, m.committed+index+1)
 		}
 	}
 	m.log = append(m.log, entry)
@@ -93,22 +100,24 @@ func (t *term) findDecidable(furtherSlots uint, minFastQuorum int) int {
 
 type cluster struct {
 	variant
-	random  *rand.Rand
-	members [memberCount]member
-	terms   []*term
-	decided chain
-	// decisions omits those that needed a certificate or all members.
+	random *rand.Rand
+	// isFormat5 makes a certificate a vote, like an Accept of width 3. Without it, a schedule stands for the upgrade from format 4.
+	isFormat5 bool
+	members   [memberCount]member
+	terms     []*term
+	decided   chain
+	// decisions omits those of kept batches.
 	decisions []decision
 	// decidedVersions has the length of decided at each time. The present time is its length.
 	decidedVersions []int
-	// unambiguousVersion is the highest one that was decided without the fast path of width 3.
+	// unambiguousVersion is the highest one that was decided by all members, or by certificates below format 5.
 	unambiguousVersion int
 	// unambiguousVersions has it at each time, and quorumVersions the highest version that writeQuorum members held.
 	unambiguousVersions, quorumVersions []int
 }
 
 func newCluster(seed uint64, rule variant) *cluster {
-	c := &cluster{variant: rule, random: rand.New(rand.NewPCG(seed, 0))}
+	c := &cluster{variant: rule, random: rand.New(rand.NewPCG(seed, 0)), isFormat5: seed%2 == 1}
 	for slot := range c.members {
 		c.extendLog(&c.members[slot])
 	}
@@ -160,6 +169,7 @@ func (c *cluster) deliverHistory(t *term, withCertificate bool) {
 			entry := &m.log[index]
 			entry.accepted, entry.certified = min(entry.accepted, commonVersion), min(entry.certified, commonVersion)
 			entry.double, entry.triple = min(entry.double, commonVersion), min(entry.triple, commonVersion)
+			entry.voted = min(entry.voted, commonVersion)
 		}
 		m.promised, m.history, m.certified = t.ballot, t.history, min(m.certified, commonVersion)
 		for version := range len(t.history) + 1 {
@@ -172,11 +182,24 @@ func (c *cluster) deliverHistory(t *term, withCertificate bool) {
 	}
 	if version := t.findDecidable(0, writeQuorum); version > len(c.decided) {
 		c.decided = t.history[:version]
-		if t.history[version-1].ballot == t.ballot && version > t.findDecidable(0, memberCount) {
-			c.decisions = append(c.decisions, decision{version: version, time: c.getTime(), acceptors: t.acceptors[version]})
+		if last := t.history[version-1]; last.ballot == t.ballot && version > c.findUnambiguous(t) {
+			voters := t.certifiers[version]
+			if last.fastQuorum == writeQuorum {
+				voters = t.acceptors[version]
+			}
+			c.decisions = append(c.decisions, decision{version: version, time: c.getTime(), voters: voters})
 		}
 	}
-	c.unambiguousVersion = max(c.unambiguousVersion, t.findDecidable(0, memberCount))
+	c.unambiguousVersion = max(c.unambiguousVersion, c.findUnambiguous(t))
+}
+
+func (c *cluster) findUnambiguous(t *term) int {
+	if !c.isFormat5 {
+		return t.findDecidable(0, memberCount)
+	}
+	uncertified := *t
+	uncertified.certifiers = nil
+	return uncertified.findDecidable(0, memberCount)
 }
 
 // commitHistory dates the decisions if the commit is that of their coordinators, and not of a recovery or a catch-up.
@@ -185,7 +208,7 @@ func (c *cluster) commitHistory(isDated bool) {
 		m := &c.members[slot]
 		m.committed = m.history.countCommon(c.decided)
 		for _, announced := range c.decisions {
-			if isDated && announced.acceptors&(1<<slot) != 0 && announced.version <= m.committed {
+			if isDated && announced.voters&(1<<slot) != 0 && announced.version <= m.committed {
 				m.dates = append(m.dates, announced)
 			}
 		}

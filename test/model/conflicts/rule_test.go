@@ -19,7 +19,7 @@ var (
 	errFalseConflict  = errors.New("base version omits a batch that was acknowledged before the write began")
 	errMissedConflict = errors.New("base version includes a batch that was created after the write began")
 	errStalledBatch   = errors.New("base version includes a tentative batch that four of its witnesses lacked when the write began")
-	errMinorityBatch  = errors.New("base version includes an undecided batch of width 3 that under seven members held when the write began")
+	errMinorityBatch  = errors.New("base version includes an undecided batch of format 5 that under seven members held when the write began")
 )
 
 // findEntry returns the member's state at instant, or false with its earliest state.
@@ -59,7 +59,7 @@ func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedV
 			commonVersion = len(known)
 		}
 		possibleVersion = max(possibleVersion, min(entry.accepted, max(commonVersion, decidedVersion)))
-		report := quorum.BaseReport{Accepted: uint64(entry.double), Certified: uint64(entry.certified), Triple: uint64(entry.triple)}
+		report := quorum.BaseReport{Accepted: uint64(entry.double), Certified: uint64(entry.certified), Voted: uint64(entry.triple)}
 		if isExact || c.trustsShortLogs {
 			provenVersion = max(provenVersion, min(entry.accepted, commonVersion))
 			report.Held, report.Committed = uint64(min(entry.triple, max(commonVersion, decidedVersion))), uint64(entry.committed)
@@ -101,8 +101,8 @@ func (c *cluster) findBound(reports []quorum.BaseReport) int {
 	return int(bounds.Supported)
 }
 
-// findRequiredBase returns the lowest base version without a false conflict. It omits a batch that the fast path of width 3
-// has decided only if fewer than writeQuorum reporters held it at startedAt, none had committed it, and none has its date.
+// findRequiredBase returns the lowest base version without a false conflict. It omits a batch that votes of format 5
+// have decided only if fewer than writeQuorum reporters held it at startedAt, none had committed it, and none has its date.
 // That date is not required to outweigh the old disk.
 func (c *cluster) findRequiredBase(startedAt int, reporters []int) int {
 	version := c.decidedVersions[startedAt]
@@ -112,12 +112,13 @@ func (c *cluster) findRequiredBase(startedAt int, reporters []int) int {
 		for _, slot := range reporters {
 			if entry, isExact := c.members[slot].findEntry(startedAt); isExact {
 				isCommitted = isCommitted || entry.committed >= version || (!hasOldDisk && c.members[slot].findDated(startedAt, variant{}) >= version)
-				if entry.accepted >= version && c.members[slot].history.countCommon(c.decided) >= version {
+				isVote := entry.voted >= version && (c.isFormat5 || c.decided[version-1].fastQuorum == writeQuorum)
+				if isVote && c.members[slot].history.countCommon(c.decided) >= version {
 					holderCount++
 				}
 			}
 		}
-		if isCommitted || (holderCount >= writeQuorum && c.decided[version-1].fastQuorum == writeQuorum) {
+		if isCommitted || holderCount >= writeQuorum {
 			break
 		}
 	}
@@ -125,11 +126,11 @@ func (c *cluster) findRequiredBase(startedAt int, reporters []int) int {
 }
 
 // isMinorityBatch reports whether version was undecided and on fewer than writeQuorum members at startedAt,
-// and no reporter shows a certificate or a batch of width 2 for it.
+// and no reporter shows a batch of width 2 for it, or a certificate below format 5.
 func (c *cluster) isMinorityBatch(startedAt int, reporters []int, version int) bool {
 	return version > max(c.decidedVersions[startedAt], c.quorumVersions[startedAt]) && !slices.ContainsFunc(reporters, func(slot int) bool {
 		entry, _ := c.members[slot].findEntry(startedAt)
-		return max(entry.certified, entry.double) >= version
+		return entry.double >= version || (!c.isFormat5 && entry.certified >= version)
 	})
 }
 
@@ -202,6 +203,7 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{trustsRestartedMembers: true}: errFalseConflict,
 		{trustsAmbiguousBatches: true}: errMinorityBatch,
 		{ignoresHolders: true}:         errFalseConflict,
+		{trustsCertificates: true}:     errMinorityBatch,
 		{ignoresDates: true}:           errFalseConflict,
 		{datesByReply: true}:           errMinorityBatch,
 		{ignoresCommits: true}:         errFalseConflict,
