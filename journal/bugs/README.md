@@ -486,7 +486,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - Open: [A re-elected leader reports running nodes as down](open-reelected-leader-reports-nodes-down.md)
 - [A read failed with no reply from any member](first-read-without-replies.md)
 - [An allocation with thousands of clients did not recover from a stall](busy-allocation-does-not-recover.md)
-- Open: [An allocation with thousands of clients does not recover from a stall](open-busy-allocation-does-not-recover.md)
 - [The deletion of a cached name hid an overlapping save](mount-deletion-of-cached-name-hides-overlap.md)
 - [An editor outside the PID namespace that forked during its save replaced another](mount-hidden-editor-forks.md)
 - [Uploads without a write quorum were once refused after 8 s](refusal-after-eight-seconds.md)
