@@ -22,18 +22,19 @@ import (
 )
 
 var (
-	binaryPath      = flag.String("binary", "ostraka", "program that runs the controllers")
-	parentDirectory = flag.String("directory", "", "directory below which the controllers keep their data during the run")
-	portBase        = flag.Int("port-base", 16000, "first loopback port; each controller takes three, for its API, its peers and its profiler")
-	controllerCount = flag.Int("controllers", 3, "number of controllers; each holds connections up to half of its descriptor limit")
-	nodeCount       = flag.Int("nodes", 600, "number of nodes")
-	gatewayCount    = flag.Int("gateways", 35, "number of gateways")
-	allocationCount = flag.Int("allocations", 80_000, "number of allocations")
-	keyCount        = flag.Int("keys", 30_000, "number of access keys")
-	keyConcurrency  = flag.Int("key-concurrency", 280, "number of concurrent key creations")
-	clientCount     = flag.Int("clients", 30_000, "number of clients, each with its own key")
-	loginPeriod     = flag.Duration("login-period", 30*time.Second, "period over which the clients start")
-	isClientProcess = flag.Bool("client-process", false, "run the clients that standard input describes")
+	binaryPath       = flag.String("binary", "ostraka", "program that runs the controllers")
+	parentDirectory  = flag.String("directory", "", "directory below which the controllers keep their data during the run")
+	portBase         = flag.Int("port-base", 16000, "first loopback port; each controller takes three, for its API, its peers and its profiler")
+	controllerCount  = flag.Int("controllers", 3, "number of controllers; each holds connections up to half of its descriptor limit")
+	nodeCount        = flag.Int("nodes", 600, "number of nodes")
+	gatewayCount     = flag.Int("gateways", 35, "number of gateways")
+	allocationCount  = flag.Int("allocations", 80_000, "number of allocations")
+	keyCount         = flag.Int("keys", 30_000, "number of access keys")
+	keyConcurrency   = flag.Int("key-concurrency", 280, "number of concurrent key creations")
+	clientCount      = flag.Int("clients", 30_000, "number of clients, each with its own key")
+	loginPeriod      = flag.Duration("login-period", 30*time.Second, "period over which the clients start")
+	profileDirectory = flag.String("profile-directory", "", "directory for a CPU profile of each controller in each phase")
+	isClientProcess  = flag.Bool("client-process", false, "run the clients that standard input describes")
 
 	discardLogger = slog.New(slog.DiscardHandler)
 )
@@ -100,10 +101,12 @@ func runBenchmark(ctx context.Context) (err error) {
 		{"settle", 0, waitIdle},
 		{"idle without clients", 0, waitIdle},
 		{"start clients", *clientCount, b.startClients},
+		{"serve the load", 0, b.serveLoad},
 		{"restart controllers", 0, b.restartControllers},
 		{"idle with clients", 0, waitIdle},
 	} {
 		startTime, before := time.Now(), b.controllers.readUsage()
+		waitForProfiles := b.controllers.startProfiles(ctx, phase.name)
 		summary, err := phase.run(ctx)
 		if err != nil {
 			return fmt.Errorf("%s: %w", phase.name, err)
@@ -111,6 +114,7 @@ func runBenchmark(ctx context.Context) (err error) {
 		elapsed := time.Since(startTime)
 		fmt.Printf("%s: %.1f s; %s%s\n", phase.name, elapsed.Seconds(),
 			describeUsage(before, b.controllers.readUsage(), elapsed, phase.unitCount), summary)
+		waitForProfiles()
 	}
 	return nil
 }
@@ -179,6 +183,15 @@ func (b *benchmark) createKeys(ctx context.Context) (string, error) {
 
 func (u *user) getAccessKey() security.AccessKey {
 	return security.AccessKey{ID: u.KeyID, Secret: security.Secret(u.Secret)}
+}
+
+// serveLoad changes nothing at the controllers but the positions of the disks. It lasts until each client has polled.
+func (b *benchmark) serveLoad(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, api.WatchMapEndpoint.Wait)
+	defer cancel()
+	var lookups latencyRecorder
+	b.nodes.runLoad(ctx, b.users[:*clientCount], &lookups)
+	return lookups.takeSummary("uncached checks"), nil
 }
 
 // restartControllers kills and starts all controllers, while the nodes check the grants of the studio's load.
