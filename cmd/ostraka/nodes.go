@@ -20,9 +20,9 @@ const (
 )
 
 func newNodesCommand() *cobra.Command {
-	return newParentCommand("nodes", "List, drain and remove storage nodes",
+	return newParentCommand("nodes", "List, maintain, drain and remove storage nodes",
 		&cobra.Command{Use: "list", Short: "List the nodes and their shares of the data", Args: cobra.NoArgs, RunE: listNodes},
-		newNodesDrainCommand(), newNodesRemoveCommand())
+		newNodesOKToStopCommand(), newNodesMaintenanceCommand(), newNodesDrainCommand(), newNodesRemoveCommand())
 }
 
 func listNodes(command *cobra.Command, _ []string) error {
@@ -56,6 +56,9 @@ func formatLiveness(isUp bool) string {
 
 func formatNodeState(node *client.Node) string {
 	liveness := formatLiveness(node.Up)
+	if !node.MaintenanceUntil.IsZero() {
+		liveness += ",maintenance"
+	}
 	switch {
 	case node.State == client.NodeActive:
 		return liveness

@@ -75,6 +75,7 @@ type Group struct {
 	// Former lists replaced members. They never vote, but serve their fragments until the group is repaired.
 	Former []SlotHolder `json:"former,omitempty"`
 	// Incoming, unless its Node is 0, copies a slot that it will take in a later epoch. It answers no client.
+	// It is also in Former while a replaced member takes its slot back.
 	Incoming SlotHolder `json:"incoming,omitzero"`
 	// StopEpoch, unless it is 0, is the epoch in which the handover of Incoming.Slot began. It identifies that handover.
 	StopEpoch Epoch `json:"stop_epoch,omitempty"`

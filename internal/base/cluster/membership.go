@@ -1,5 +1,7 @@
 package cluster
 
+import "slices"
+
 // The methods in this file are all the ways in which the members of a group change. Call them on a copy of a published Group.
 
 // GetStartEpoch returns the first epoch in which the member may answer. It accepts no ballot of an earlier one.
@@ -40,6 +42,9 @@ func (g *Group) BeginHandover() { g.StopEpoch = g.Epoch }
 // The predecessor does not become a former member, because it has nothing that its successor lacks.
 func (g *Group) CompleteHandover() {
 	g.handOverSlot(g.Incoming)
+	if index := slices.Index(g.Former, g.Incoming); index >= 0 {
+		g.Former = slices.Delete(slices.Clone(g.Former), index, index+1)
+	}
 	g.Incoming = SlotHolder{}
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
@@ -25,6 +26,8 @@ type NodeInfo struct {
 	// UsedBytes and AvailableBytes are from the node's last heartbeat to the leader, and are 0 without one.
 	UsedBytes      int64 `json:"used_bytes"`
 	AvailableBytes int64 `json:"available_bytes"`
+	// MaintenanceUntil is zero unless the node is in maintenance.
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 }
 
 // IsEmpty reports whether no group needs the node.

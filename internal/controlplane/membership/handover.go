@@ -97,6 +97,7 @@ func (s *Step) cancelCopy(group *cluster.Group) {
 func (s *Step) advanceMove(group *cluster.Group, evidence *health.GroupEvidence, summary health.GroupSummary) {
 	if group.Incoming.Node == 0 {
 		s.startDrainCopy(group, evidence, summary)
+		s.startReturnOfSlot(group, summary.Complete)
 		s.startCopyOfStalledMember(group, evidence, summary.Complete)
 		return
 	}
@@ -129,6 +130,9 @@ func mustKeepPredecessor(t *state.Topology, group *cluster.Group, evidence *heal
 	complete := summary.Complete &^ evidence.FindIncompleteStaging()
 	isDispensable := evidence.FindStalledMembers().Has(slot) && complete.Count() >= cluster.DataCount
 	isCopyIncomplete := (group.Joining.Has(slot) && !isDispensable) || evidence.Incoming == nil || evidence.Incoming.MissingFragments > 0
+	if slices.Contains(group.Former, group.Incoming) {
+		return isCopyIncomplete
+	}
 	if !isDraining(t.Nodes[group.Members[slot].Node]) {
 		return isCopyIncomplete || !isDispensable
 	}

@@ -24,6 +24,9 @@ type Step struct {
 	Usage *placement.Usage
 	// Failed marks the nodes that are removed or past the timeout, and settled those that may take slots for balance.
 	Failed, settled map[cluster.NodeID]bool
+	// protected marks the nodes that only their maintenance keeps from being Failed. It does not hold in the unprotected groups.
+	protected   map[cluster.NodeID]bool
+	unprotected map[cluster.GroupID]bool
 	// Unreachable marks the incoming nodes that must not take over a slot, because clients could not use them.
 	Unreachable map[cluster.NodeID]bool
 	// timedOut marks the groups whose handover has lasted for handoverTimeout.
@@ -59,7 +62,10 @@ func (s *Step) mustLeave(node *cluster.Node) bool {
 
 // ListUnsettledGroups returns the groups on which Plan needs evidence.
 func (s *Step) ListUnsettledGroups() (groups []*cluster.Group) {
-	mayLeave := func(node *cluster.Node) bool { return s.mustLeave(node) || s.Full[node.ID] }
+	// A maintenance lasts for hours, so its groups are checked only as often as the balance.
+	mayLeave := func(node *cluster.Node) bool {
+		return s.mustLeave(node) || s.Full[node.ID] || (s.ShouldRebalance && s.isProtected(node))
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.View.Groups)) {
 		group := s.View.Groups[id]
 		if group.Joining != 0 || len(group.Former) > 0 || group.Incoming.Node != 0 || s.View.SelectSlots(group, mayLeave) != 0 {
@@ -111,7 +117,7 @@ func (s *Step) planChanges(group *cluster.Group, evidence *health.GroupEvidence,
 	s.releaseFormerMembers(group, summary.Complete)
 	s.endHandover(group, evidence)
 	s.cancelObsoleteCopy(group, evidence)
-	if failed := s.View.SelectSlots(group, s.isFailed); failed != 0 {
+	if failed := s.selectFailedSlots(group); failed != 0 {
 		s.replaceMembers(group, failed, summary)
 	}
 	if group.Epoch == evidence.Group.Epoch {

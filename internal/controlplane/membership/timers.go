@@ -26,6 +26,7 @@ const maxUnobservedPeriod = 10 * time.Second
 // FollowPeriods replaces a step while this controller does not lead, so that an election does not restart the wait for a replacement.
 // unobserved is the time since the last call in which the controller was paused, or had no leader. It does not count as downtime.
 func (t *Timers) FollowPeriods(view *state.Topology, now time.Time, unobserved time.Duration) {
+	clear(t.degradedSince)
 	t.unobserved += unobserved
 	if unobserved == 0 {
 		t.unobserved = 0
@@ -73,13 +74,15 @@ type Timers struct {
 	unobserved time.Duration
 	// handovers has the handovers that have begun.
 	handovers map[cluster.GroupID]handoverPeriod
+	// degradedSince has the groups with a protected member that have had too few complete members in each check since then.
+	degradedSince map[cluster.GroupID]time.Time
 	// planAt is the earliest time of the next rebalancing plan.
 	planAt time.Time
 }
 
 // NewTimers returns timers that have observed no node.
 func NewTimers(replaceAfter time.Duration) *Timers {
-	return &Timers{replaceAfter: replaceAfter, periods: map[cluster.NodeID]livenessPeriod{}}
+	return &Timers{replaceAfter: replaceAfter, periods: map[cluster.NodeID]livenessPeriod{}, degradedSince: map[cluster.GroupID]time.Time{}}
 }
 
 // livenessPeriod is the time since which a node has been up, or down.
@@ -120,11 +123,12 @@ func (t *Timers) updatePeriods(view *state.Topology, now time.Time) {
 func (t *Timers) BeginStep(view *state.Topology, now time.Time) *Step {
 	t.unobserved = 0
 	t.updatePeriods(view, now)
-	step := &Step{View: view, Failed: map[cluster.NodeID]bool{}, settled: map[cluster.NodeID]bool{}}
+	step := &Step{View: view, Failed: map[cluster.NodeID]bool{}, settled: map[cluster.NodeID]bool{}, protected: map[cluster.NodeID]bool{}}
 	for id, node := range view.Nodes {
-		duration := now.Sub(t.periods[id].start)
-		step.Failed[id] = node.State == cluster.NodeRemoved || (!node.Up && duration >= t.replaceAfter)
-		step.settled[id] = node.Up && duration >= min(settlePeriod, t.replaceAfter)
+		duration, isInMaintenance := now.Sub(t.periods[id].start), view.IsInMaintenance(node, now)
+		isOverdue := !node.Up && duration >= t.replaceAfter
+		step.Failed[id], step.protected[id] = node.State == cluster.NodeRemoved || (isOverdue && !isInMaintenance), isOverdue && isInMaintenance
+		step.settled[id] = node.Up && duration >= min(settlePeriod, t.replaceAfter) && !isInMaintenance
 	}
 	step.timedOut = t.updateHandoverPeriods(view, now)
 	step.ShouldRebalance = !now.Before(t.planAt)

@@ -74,6 +74,8 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.UsageEndpoint, admins|users, leaderOnly, c.listUsage)
 	addRoute(c, mux, api.DrainNodeEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.drainNode))
 	addRoute(c, mux, api.RemoveNodeEndpoint, admins, leaderOnly, addSyncRound(c, anyRecorders, c.removeNode))
+	addRoute(c, mux, api.CheckStopEndpoint, admins, leaderOnly, c.checkStop)
+	addRoute(c, mux, api.SetMaintenanceEndpoint, admins, leaderOnly, c.setMaintenance)
 	addRoute(c, mux, api.ListGatewaysEndpoint, admins, linearizable, c.listGateways)
 	addRoute(c, mux, api.RemoveGatewayEndpoint, admins, leaderOnly, addSyncRound(c, revocationRecorders, c.removeGateway))
 	addRoute(c, mux, api.RepairStatusEndpoint, admins, leaderOnly, newQueryHandler(c.health.GetRepairStatus))

@@ -58,6 +58,8 @@ func (c *controller) describeRequest(request any) []any {
 		return []any{"allocation", record.Name, "allocation_id", request.String()}
 	case *api.DrainRequest:
 		return []any{"node", request.Name, "cancel", request.Cancel}
+	case *api.MaintenanceRequest:
+		return []any{"failure_domain", request.FailureDomain, "nodes", request.Names, "period", request.Period}
 	case *api.RemovalRequest:
 		return []any{"node", request.Name, "force", request.Force}
 	case *api.AllocationAdoption:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -84,6 +85,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	if step.Evidence, err = r.health.CheckSubset(ctx, view, groups); err != nil {
 		return err
 	}
+	r.timers.RecordEvidence(step, now)
 	step.Unreachable = r.health.FindUnreachableSuccessors(ctx, view, step.Evidence)
 	r.logUnreachableSuccessors(step)
 	overfilled := r.timers.UpdateOverfilledNodes(step.Evidence, now)
@@ -129,7 +131,7 @@ func (c *controller) listFindings(inputs *health.StatusInputs) []api.Finding {
 	findings := etcdmember.ReadState(c.mirror, func(s *state.State) []api.Finding {
 		return append(recovery.ListFindings(s, time.Now()), listOrphanFindings(s)...)
 	})
-	return append(findings, c.listMembershipFindings(inputs)...)
+	return slices.Concat(findings, c.listMembershipFindings(inputs), membership.ListMaintenanceFindings(inputs.View, time.Now()))
 }
 
 // followHandovers completes the handovers that begun has started, as soon as their successors are done.

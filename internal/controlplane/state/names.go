@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
@@ -117,6 +118,9 @@ func (s *State) DescribeNodes() *[]api.NodeInfo {
 
 func (s *State) describeNode(id cluster.NodeID, dataCounts map[cluster.GroupID]int) api.NodeInfo {
 	info := api.NodeInfo{Node: *s.Nodes[id]}
+	if end := s.Header.MaintenanceEnds[id]; time.Now().Before(end) {
+		info.MaintenanceUntil = end
+	}
 	for _, group := range s.GroupsByNode[id] {
 		switch _, isMember := group.FindSlot(id); {
 		case isMember:

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/google/btree"
 
@@ -67,6 +68,8 @@ type Header struct {
 	AbsenceLimit int `json:"absence_limit,omitempty"`
 	// KeyMark is zero unless a state without nodes has begun a recovery.
 	KeyMark KeyMark `json:"key_mark,omitzero"`
+	// MaintenanceEnds has the time until which a node is not replaced, by the leader's clock. It is immutable.
+	MaintenanceEnds map[cluster.NodeID]time.Time `json:"maintenance_ends,omitempty"`
 }
 
 // AllocationRecord is an entry of the catalog.

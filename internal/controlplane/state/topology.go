@@ -3,8 +3,10 @@ package state
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // MaxReplacedCount and maxReplacedFraction bound the replacements.
@@ -20,6 +22,16 @@ type Topology struct {
 	Groups map[cluster.GroupID]*cluster.Group
 	// AllocationCounts includes DataAllocationCounts, which users see only as parts of their owners.
 	AllocationCounts, DataAllocationCounts map[cluster.GroupID]int
+	// ClusterVersion and MaintenanceEnds are those of the header.
+	ClusterVersion  wire.Version
+	MaintenanceEnds map[cluster.NodeID]time.Time
+	// LostStateSerials has the api.DiskPosition.LostStateSerial of each former member.
+	LostStateSerials map[cluster.NodeID]uint64
+}
+
+// IsInMaintenance is false for a removed node.
+func (t *Topology) IsInMaintenance(node *cluster.Node, now time.Time) bool {
+	return node.State != cluster.NodeRemoved && now.Before(t.MaintenanceEnds[node.ID])
 }
 
 // CountNamedAllocations counts the allocations of a group that users can name.
@@ -31,9 +43,15 @@ func (t *Topology) CountNamedAllocations(id cluster.GroupID) int {
 func (s *State) CopyTopology() *Topology {
 	result := &Topology{
 		Nodes: maps.Clone(s.Nodes), Groups: maps.Clone(s.Groups), AllocationCounts: make(map[cluster.GroupID]int, len(s.Groups)),
-		DataAllocationCounts: s.countDataAllocations(),
+		DataAllocationCounts: s.countDataAllocations(), LostStateSerials: map[cluster.NodeID]uint64{},
+		ClusterVersion: s.Header.ClusterVersion, MaintenanceEnds: s.Header.MaintenanceEnds,
 	}
-	for id := range s.Groups {
+	for id, group := range s.Groups {
+		for _, former := range group.Former {
+			if disk := s.Disks[former.Node]; disk != nil {
+				result.LostStateSerials[former.Node] = disk.LostStateSerial
+			}
+		}
 		result.AllocationCounts[id] = s.countAllocations(id)
 	}
 	return result

@@ -69,14 +69,16 @@ type fragmentFetch struct {
 func (r *Rebuilder) listSources(group *cluster.Group, slot cluster.Slot) []cluster.SlotHolder {
 	var predecessors, others []cluster.SlotHolder
 	for _, source := range append(r.ListPeers(group), group.Former...) {
-		if source.Slot == slot {
+		switch {
+		case source.Node == r.Node: // A former member that takes its slot back.
+		case source.Slot == slot:
 			predecessors = append(predecessors, source)
-		} else {
+		default:
 			others = append(others, source)
 		}
 	}
 	sources := r.SortByHealth(append(predecessors, others...))
-	if group.Incoming.Node != 0 && group.Incoming.Node != r.Node {
+	if group.Incoming.Node != 0 && group.Incoming.Node != r.Node && !slices.Contains(group.Former, group.Incoming) {
 		sources = append(sources, group.Incoming)
 	}
 	return slices.DeleteFunc(sources, r.isRemoved)

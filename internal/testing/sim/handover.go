@@ -41,6 +41,15 @@ func (g *placementGroup) recordStoredFragments(m *machine, joinEpoch cluster.Epo
 func (g *placementGroup) getSuccessor() *machine { return g.machines[g.getGroup().Incoming.Node] }
 
 func (g *placementGroup) startCopy() {
+	if formers := g.getGroup().Former; g.returnsSlots && len(formers) > 0 {
+		former := drawElement(g.simulation, formers...)
+		if m := g.machines[former.Node]; m.process.isDead {
+			g.restartNode(m)
+		}
+		g.machines[former.Node].isIsolated = false
+		g.changeGroup(func(group *cluster.Group) { group.Incoming = former })
+		return
+	}
 	for slot := range g.drawSlots(1).All() {
 		incoming := cluster.SlotHolder{Node: g.drawSpareMachine(slot).id, Slot: slot}
 		g.changeGroup(func(group *cluster.Group) { group.Incoming = incoming })

@@ -25,11 +25,13 @@ const (
 
 // simulation is the state of one schedule. It runs on one goroutine.
 type simulation struct {
-	lastRunID cluster.RunID
-	clock     *virtualtime.Clock
-	random    *rand.Rand
-	trace     io.Writer
-	coverage  *Coverage
+	// returnsSlots makes a former member the incoming node whenever there is one.
+	returnsSlots bool
+	lastRunID    cluster.RunID
+	clock        *virtualtime.Clock
+	random       *rand.Rand
+	trace        io.Writer
+	coverage     *Coverage
 	// eventCount orders the events of all processes.
 	eventCount    int
 	profile       profile
