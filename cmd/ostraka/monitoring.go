@@ -41,7 +41,7 @@ func startMonitor(address, role string, monitor *monitoring.Monitor, logger *slo
 	if err != nil {
 		return fmt.Errorf("--metrics-listen: %w", err)
 	}
-	listener = resource.LimitListener(listener, resource.ShareSidePort)
+	listener = resource.LimitListener(listener, resource.ShareSidePort.CountDescriptors)
 	server := &http.Server{
 		Handler: monitor.NewHandler(role, wire.Release), ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10,

@@ -10,10 +10,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 )
 
-// profileSeconds is less than the shortest phase of a full run.
-const profileSeconds = 8
+// A profile begins after the restart of the controllers, and ends within the shortest phase of a full run.
+const (
+	profileDelay   = 1500 * time.Millisecond
+	profileSeconds = 8
+)
 
 // startProfiles profiles the start of a phase, unless -profile-directory is empty. It returns a function that waits for the files.
 func (c *controllerSet) startProfiles(ctx context.Context, phaseName string) (waitForFiles func()) {
@@ -21,6 +25,7 @@ func (c *controllerSet) startProfiles(ctx context.Context, phaseName string) (wa
 	for index := 0; index < *controllerCount && *profileDirectory != ""; index++ {
 		downloads.Go(func() {
 			path := filepath.Join(*profileDirectory, fmt.Sprintf("%s-%d.pprof", strings.ReplaceAll(phaseName, " ", "-"), index))
+			time.Sleep(profileDelay)
 			if err := downloadProfile(ctx, formatAddress(index, 2), path); err != nil {
 				log.Printf("no profile %s: %v", path, err)
 			}

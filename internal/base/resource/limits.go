@@ -35,3 +35,12 @@ const minDescriptorCount = 16
 func (s DescriptorShare) CountDescriptors() int {
 	return max(getDescriptorLimit()/int(s), minDescriptorCount)
 }
+
+// maxControllerReserve is ample for a controller's files and outgoing connections.
+const maxControllerReserve = 1024
+
+// CountControllerDescriptors is ShareMainPort for a controller, which holds a connection for each client.
+// Under a high limit, it also gets most of the quarter that the shares of its ports leave.
+func CountControllerDescriptors() int {
+	return max(ShareMainPort.CountDescriptors(), getDescriptorLimit()*3/4-maxControllerReserve)
+}

@@ -18,10 +18,10 @@ type limitedListener struct {
 	silent list.List
 }
 
-// LimitListener returns a listener that holds at most share. At that limit, a new connection replaces
+// LimitListener returns a listener that holds at most getMaxCount connections. At that limit, a new connection replaces
 // the oldest one that has sent nothing, and is closed at once if there is none.
-func LimitListener(listener net.Listener, share DescriptorShare) net.Listener {
-	return &limitedListener{Listener: listener, getMaxCount: share.CountDescriptors}
+func LimitListener(listener net.Listener, getMaxCount func() int) net.Listener {
+	return &limitedListener{Listener: listener, getMaxCount: getMaxCount}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {

@@ -28,7 +28,7 @@ func (c *Client) fetchOwner(ctx context.Context, key string) (*Allocation, error
 	if err != nil {
 		return nil, err
 	}
-	return call(ctx, c.transport, FindOwnerEndpoint, &id)
+	return callBalanced(ctx, c.transport, FindOwnerEndpoint, &id)
 }
 
 func (p *Permission) needsName(k *Key) bool { return p.Name == "" && HasPatterns(k) }

@@ -80,6 +80,9 @@ func newClient(config Config) (*Client, error) {
 	c := &Client{
 		transport: transport, credentials: config.Credentials, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default()),
 	}
+	if config.Credentials.Self.Role != security.RoleAccessKey {
+		transport.balancer = new(balancer)
+	}
 	c.refreshRequests, c.superseded = make(chan struct{}, 1), make(chan struct{})
 	c.reportRequests = make(chan *ReportRequest, maxReportCount)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
@@ -121,7 +124,7 @@ func ConnectGateway(ctx context.Context, config Config, forwardingAddress string
 		return nil, err
 	}
 	c.startWatching(func() error {
-		if err := c.sendHeartbeat(); err != nil {
+		if err := c.sendHeartbeat(nil); err != nil {
 			return err
 		}
 		// Controllers that have recovered may lack the registration.

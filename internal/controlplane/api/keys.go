@@ -88,7 +88,7 @@ func (c *Client) fetchKey(ctx context.Context, id string) (*Key, error) {
 	case isRevoked:
 		return nil, NewError(ErrNotFound, "access key %q is unknown or revoked", id)
 	}
-	return call(ctx, c.transport, GetKeyEndpoint, &id)
+	return callBalanced(ctx, c.transport, GetKeyEndpoint, &id)
 }
 
 // GetKeyName returns the name of any key, also a revoked one, or ErrNotFound. IDs are random,

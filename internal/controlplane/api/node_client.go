@@ -96,7 +96,8 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 		return nil, fmt.Errorf("register %s: %w", config.Credentials.Self, err)
 	}
 	n.NotifyPosition(node.Disk.GetSyncedPosition())
-	n.startWatching(func() error { return n.callWithRecords(n.lifetime, n.sendHeartbeat) })
+	sendHeartbeat := func() error { return n.sendHeartbeat(n.keeper.getDisks()) }
+	n.startWatching(func() error { return n.callWithRecords(n.lifetime, sendHeartbeat) })
 	n.workers.Go(n.runPositionReports)
 	n.workers.Go(n.storeRecords)
 	n.workers.Go(n.followShards)

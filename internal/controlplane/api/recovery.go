@@ -54,6 +54,8 @@ type NodeDelta struct {
 	Counters Counters `json:"counters"`
 	// Disks has the recorded disk of each node in the map.
 	Disks map[cluster.NodeID]DiskPosition `json:"disks"`
+	// DiskPositions replaces Disks if those match MapRequest.DiskDigest. It is in order of node ID.
+	DiskPositions []uint64 `json:"disk_positions,omitempty"`
 	// CatalogDigests has, for each group in the map, the XOR of the fingerprints of its CatalogEntry values.
 	CatalogDigests map[cluster.GroupID]uint64 `json:"catalog_digests"`
 	// ShardDigest is the XOR of ShardDigests, which only the reply to an incomplete RecordSubmission has.

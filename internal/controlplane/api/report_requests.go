@@ -1,6 +1,10 @@
 package api
 
-import "golang.org/x/sync/errgroup"
+import (
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
 
 // maxReportCount bounds the reports that a process gathers at once, and the requests that wait.
 const maxReportCount = 32
@@ -28,10 +32,17 @@ func (c *Client) AnswerReportRequests(collectReport func(*ReportRequest) NodeRep
 	})
 }
 
-func (c *Client) sendHeartbeat() error {
+// sendHeartbeat takes the disks of a node's recovery record, or nil.
+func (c *Client) sendHeartbeat(knownDisks map[cluster.NodeID]DiskPosition) error {
 	heartbeat := c.newMapRequest()
 	heartbeat.ReportRound, heartbeat.Space = c.reportRound.Load(), c.spaceReport.Load()
+	if len(knownDisks) > 0 {
+		heartbeat.DiskDigest = HashDisks(knownDisks)
+	}
 	delta, err := call(c.lifetime, c.transport, HeartbeatEndpoint, heartbeat)
+	if err == nil {
+		err = delta.ForNode.restoreDisks(knownDisks)
+	}
 	if err != nil {
 		return err
 	}

@@ -137,7 +137,7 @@ func (n *NodeClient) fetchShards(ctx context.Context) error {
 	deltaCount := n.shards.deltaCount.Load()
 	for hasMore := deltaCount != n.shards.fetchedDeltaCount && !n.shards.isCurrent(); hasMore; {
 		query := &ShardQuery{Position: n.getPosition(), Digests: *n.shards.digests.Load()}
-		page, err := callUntilAnswered(ctx, n.transport, n.logger, FetchShardsEndpoint, query)
+		page, err := callBalanced(ctx, n.transport, FetchShardsEndpoint, query)
 		if err != nil {
 			return err
 		}
@@ -151,7 +151,7 @@ func (n *NodeClient) fetchShards(ctx context.Context) error {
 // waitForShards repeats fetchShards until it succeeds, or until Close. The heartbeat resolves a refusal.
 func (n *NodeClient) waitForShards() {
 	for n.fetchShards(n.lifetime) != nil && wait.Sleep(n.lifetime, positionInterval) {
-		n.logger.Debug("the controllers have refused this node's request for the sealed keys")
+		n.logger.Debug("this node's request for the sealed keys has failed")
 	}
 }
 

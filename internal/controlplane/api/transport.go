@@ -39,6 +39,8 @@ type transport struct {
 	position atomic.Pointer[string]
 	// reconnectPeriod is the last MapDelta.ReconnectPeriod, until failures raise it.
 	reconnectPeriod atomic.Int64
+	// balancer is nil for an access key, whose clients are spread over the controllers already.
+	balancer *balancer
 }
 
 func newTransport(addresses []string, tlsConfig *tls.Config) (*transport, error) {
@@ -70,7 +72,9 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 	// lastCause describes the last failed attempt. A follower's referral to the leader replaces no earlier cause,
 	// and the leader's own reason for an unknown outcome prevails over any other.
 	lastCause, isCauseFromLeader := "", false
-	attempts := attemptSet[Request, Reply]{transport: t, endpoint: endpoint, body: body, running: map[string]*attempt[Reply]{}}
+	attempts := attemptSet[Request, Reply]{
+		transport: t, endpoint: endpoint, body: body, timeout: attemptTimeout, running: map[string]*attempt[Reply]{},
+	}
 	defer attempts.cancelAll()
 	for attemptCount := 1; ; attemptCount++ {
 		address := t.preferred.Load()

@@ -19,6 +19,8 @@ type attemptSet[Request, Reply any] struct {
 	transport *transport
 	endpoint  Endpoint[Request, Reply]
 	body      []byte
+	// timeout is that of each attempt, apart from the endpoint's Wait.
+	timeout time.Duration
 	// running has at most one attempt for each address.
 	running map[string]*attempt[Reply]
 }
@@ -37,7 +39,7 @@ type attempt[Reply any] struct {
 
 // waitForReply starts an attempt at address, unless one is running. With an error, mayBeApplied says whether the controller may execute it.
 func (s *attemptSet[Request, Reply]) waitForReply(ctx context.Context, address string) (reply *Reply, mayBeApplied bool, err error) {
-	timeout, current := attemptTimeout+s.endpoint.Wait, s.running[address]
+	timeout, current := s.timeout+s.endpoint.Wait, s.running[address]
 	if current == nil {
 		current = s.startAttempt(ctx, address, timeout)
 		s.running[address] = current

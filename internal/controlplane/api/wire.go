@@ -136,6 +136,8 @@ type MapRequest struct {
 	// Incarnation is set by a node that has registered. ReportRound, the last round received, is set in its heartbeat.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	ReportRound uint64 `json:"report_round,omitempty"`
+	// DiskDigest is the HashDisks of the last NodeDelta.Disks. It is set in a node's heartbeat.
+	DiskDigest uint64 `json:"disk_digest,omitempty"`
 	// IsLowOnSpace is set by a node that refuses writes that add data.
 	IsLowOnSpace bool `json:"is_low_on_space,omitempty"`
 	// Space is set by a node once it has opened its store.

@@ -55,7 +55,7 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener = resource.LimitListener(listener, resource.ShareSidePort)
+	listener = resource.LimitListener(listener, resource.ShareSidePort.CountDescriptors)
 	if config.TLS != nil {
 		listener = tls.NewListener(listener, config.TLS)
 	}

@@ -32,7 +32,7 @@ func listenForPeers(address string, tlsInfo transport.TLSInfo) (net.Listener, er
 }
 
 func newPeerListener(listener *net.TCPListener, tlsConfig *tls.Config) net.Listener {
-	return tls.NewListener(resource.LimitListener(peerListener{listener}, resource.SharePeerPort), tlsConfig)
+	return tls.NewListener(resource.LimitListener(peerListener{listener}, resource.SharePeerPort.CountDescriptors), tlsConfig)
 }
 
 func (l peerListener) Accept() (net.Conn, error) {

@@ -24,7 +24,9 @@ const (
 // all report at once would delay its foreground requests. journal/status.md has the measurements.
 const (
 	releaseInterval = 400 * time.Microsecond
-	maxReleaseTime  = 200 * time.Millisecond
+	// syncReleaseInterval applies to reports that cost only a sync, and that a caller awaits.
+	syncReleaseInterval = 100 * time.Microsecond
+	maxReleaseTime      = 200 * time.Millisecond
 )
 
 // ReportCollector asks nodes for reports in numbered rounds, which their held
@@ -111,7 +113,10 @@ func (r *ReportCollector) CollectFirstReports(
 func (r *Round) scheduleReleases() {
 	interval := min(releaseInterval, maxReleaseTime/time.Duration(len(r.requests)))
 	r.releaseTimes = make(map[cluster.NodeID]time.Time, len(r.requests))
-	for id := range r.requests {
+	for id, request := range r.requests {
+		if request.SyncsRecords {
+			interval = min(interval, syncReleaseInterval)
+		}
 		r.releaseTimes[id] = r.start.Add(time.Duration(len(r.releaseTimes)) * interval)
 	}
 }

@@ -42,6 +42,8 @@ const (
 	linearizable consistency = iota
 	// leaderOnly requires the leader, which has the writer and the soft state.
 	leaderOnly
+	// followed requires only a mirror that follows a majority, for a poll that returns each later change anyway.
+	followed
 )
 
 func (c *controller) newHandler() http.Handler {
@@ -53,7 +55,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.SubmitReportEndpoint, nodes|gateways, leaderOnly, c.recordReport)
 	addRoute(c, mux, api.RegisterGatewayEndpoint, gateways, leaderOnly, c.registerGateway)
 	addRoute(c, mux, api.GetMapEndpoint, authenticated, linearizable, c.getMap)
-	addRoute(c, mux, api.WatchMapEndpoint, admins|users, linearizable, c.watchMap)
+	addRoute(c, mux, api.WatchMapEndpoint, admins|users, followed, c.watchMap)
 	addRoute(c, mux, api.HeartbeatEndpoint, nodes|gateways, leaderOnly, c.handleHeartbeat)
 	addRoute(c, mux, api.CreateAllocationEndpoint, admins|gateways, leaderOnly, c.createAllocation)
 	addRoute(c, mux, api.ResolveEndpoint, admins|users|gateways, linearizable, c.resolveAllocation)
@@ -166,7 +168,7 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 		return caller{}, err
 	}
 	// An access key is checked against the latest state, so that its creation and revocation take effect at once.
-	if level != leaderOnly || peer.Role == security.RoleAccessKey {
+	if (level != leaderOnly || peer.Role == security.RoleAccessKey) && (level != followed || !c.isAuthentic(peer)) {
 		if err := c.mirror.Synchronize(r.Context()); err != nil {
 			return caller{}, err
 		}
@@ -193,6 +195,11 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 		err = api.NewError(api.ErrPermission, "%s may not call %s", peer, r.URL.Path)
 	}
 	return from, err
+}
+
+func (c *controller) isAuthentic(peer security.Peer) bool {
+	_, err := c.authenticatePeer(peer)
+	return err == nil
 }
 
 func (c *controller) checkReadiness(level consistency) error {

@@ -135,7 +135,9 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 2000},
 		ErrorLog:          slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
 	}
-	tasks.Go(func() error { return server.ServeTLS(resource.LimitListener(listener, resource.ShareMainPort), "", "") })
+	tasks.Go(func() error {
+		return server.ServeTLS(resource.LimitListener(listener, resource.CountControllerDescriptors), "", "")
+	})
 	tasks.Go(func() error { <-ctx.Done(); return server.Close() })
 	tasks.Go(func() error { return c.peers.RunTasks(ctx) })
 	tasks.Go(func() error { return c.writer.Run(ctx) })

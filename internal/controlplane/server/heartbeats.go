@@ -50,6 +50,9 @@ func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *
 		// The connection may have closed before the renewal. A later heartbeat's lease stays.
 		c.health.Liveness.ShortenLeases(func(current health.Lease) bool { return current == renewed })
 	}
+	if err == nil && delta.ForNode != nil {
+		delta.ForNode.OmitKnownDisks(request.DiskDigest)
+	}
 	return delta, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -19,7 +20,11 @@ import (
 const (
 	reconnectInterval  = 2 * time.Millisecond
 	maxReconnectPeriod = 20 * time.Second
+	// gatewayDelayDivisor gives the share of that period over which they learn that a gateway has started or stopped.
+	gatewayDelayDivisor = 10
 )
+
+const maxReservedConnections = 3000
 
 // getReconnectPeriod also counts the keys, because the first clients after a start would otherwise get no delay for the next failure.
 func (c *controller) getReconnectPeriod(s *state.State) time.Duration {
@@ -54,9 +59,10 @@ func (c *controller) getMap(ctx context.Context, from caller, request *api.MapRe
 	return c.buildDelta(from, request, true)
 }
 
-// getMaxWatchCount leaves a quarter of the port's connections to nodes, gateways, logins and lookups.
+// getMaxWatchCount leaves a quarter of the port's connections, or maxReservedConnections, to nodes, gateways, logins and lookups.
 func (c *controller) getMaxWatchCount() int {
-	return cmp.Or(c.maxWatchCount, resource.ShareMainPort.CountDescriptors()*3/4)
+	connectionCount := resource.CountControllerDescriptors()
+	return cmp.Or(c.maxWatchCount, connectionCount-min(connectionCount/4, maxReservedConnections))
 }
 
 func (c *controller) watchMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
@@ -78,7 +84,7 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request api.
 	deadline, expired, leaderChanged := time.Now().Add(timeout), time.After(timeout), c.member.WatchLeader()
 	watchChanges, stopWatching := c.subscribeToChanges(from, request.Subscription)
 	defer stopWatching()
-	for isFinal := false; ; {
+	for isFinal, isDelayed := false, false; ; {
 		changed := watchChanges()
 		var roundStarted <-chan struct{}
 		var reportRequests []*api.ReportRequest
@@ -92,10 +98,17 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request api.
 			return nil, err
 		}
 		delta.ReportRequests = reportRequests
-		if isFinal || !delta.IsEmpty() {
+		switch {
+		case !isFinal && from.kind == users && hasOnlyGateways(delta):
+			// Every client needs this change. The delay spreads their next polls, and lets the changes of a restart share a delta.
+			if !isDelayed {
+				isDelayed, expired = true, time.After(min(rand.N(delta.ReconnectPeriod/gatewayDelayDivisor+1), time.Until(deadline)))
+			}
+		case isFinal || !delta.IsEmpty():
 			return delta, nil
+		default:
+			request.SetPosition(delta.GetPosition())
 		}
-		request.SetPosition(delta.GetPosition())
 		select {
 		case <-changed:
 		case <-roundStarted:
@@ -103,13 +116,22 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request api.
 		case <-leaderChanged:
 			// A heartbeat must find the new leader at once.
 			isFinal, leaderChanged = from.kind&(nodes|gateways) != 0, nil
-			expired = time.After(min(rand.N(delta.ReconnectPeriod+1), time.Until(deadline)))
+			if !isDelayed {
+				expired = time.After(min(rand.N(delta.ReconnectPeriod+1), time.Until(deadline)))
+			}
 		case <-expired:
 			isFinal = true
 		case <-ctx.Done():
 			return nil, api.NewError(api.ErrUnavailable, "poll was canceled")
 		}
 	}
+}
+
+// hasOnlyGateways is false for the removal of a gateway, which revokes a certificate.
+func hasOnlyGateways(delta *api.MapDelta) bool {
+	rest := *delta
+	rest.Gateways = slices.DeleteFunc(slices.Clone(delta.Gateways), func(gateway cluster.Gateway) bool { return !gateway.IsRemoved })
+	return len(delta.Gateways) > 0 && rest.IsEmpty()
 }
 
 // subscribeToChanges returns a function whose channel signals the next change that may concern the caller.

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +28,9 @@ const maxRecorderWait = 1200 * time.Millisecond
 
 // minAwaitedRecorders makes the creation of a key wait for every running node in a small cluster, where that costs little.
 const minAwaitedRecorders = 100
+
+// spareRecorderDivisor gives the share of further nodes that a round asks, so that it does not wait for slow ones.
+const spareRecorderDivisor = 4
 
 type syncRounds struct {
 	// all and growth wait for every running node, join for more than a verification leaves unreported, and catalog for CountCatalogRecorders.
@@ -48,10 +54,31 @@ func (r recorderSet) hasNode(id cluster.NodeID) bool {
 // runSyncRound returns the nodes that have synced every change from before the call.
 func (c *controller) runSyncRound(ctx context.Context, shared *sharedRound, requiredCount int) recorderSet {
 	return shared.joinRound(func() recorderSet {
-		requests := etcdmember.ReadState(c.mirror, c.listSyncRequests)
 		// Other callers may use the result, so this one's cancellation must not end the round.
-		return c.health.Reports.CollectFirstReports(context.WithoutCancel(ctx), requests, requiredCount).Reports
+		ctx := context.WithoutCancel(ctx)
+		if subset := selectRecorders(etcdmember.ReadState(c.mirror, c.listSyncRequests), requiredCount); subset != nil {
+			if recorders := c.health.Reports.CollectFirstReports(ctx, subset, requiredCount).Reports; len(recorders) >= requiredCount {
+				return recorders
+			}
+		}
+		return c.health.Reports.CollectFirstReports(ctx, etcdmember.ReadState(c.mirror, c.listSyncRequests), requiredCount).Reports
 	})
+}
+
+// selectRecorders returns the requests for requiredCount nodes and some spare ones, or nil if those would be all.
+// It selects the same nodes each time, so the others fetch the changes of many rounds at once.
+func selectRecorders(requests map[cluster.NodeID]*api.ReportRequest, requiredCount int) map[cluster.NodeID]*api.ReportRequest {
+	count := max(min(requiredCount, len(requests)), minAwaitedRecorders)
+	if count += count / spareRecorderDivisor; count >= len(requests) {
+		return nil
+	}
+	// Consecutive IDs are often in one rack. The factor is that of Fibonacci hashing.
+	ids := slices.SortedFunc(maps.Keys(requests), func(a, b cluster.NodeID) int { return cmp.Compare(a*0x9e3779b9, b*0x9e3779b9) })
+	subset := make(map[cluster.NodeID]*api.ReportRequest, count)
+	for _, id := range ids[:count] {
+		subset[id] = requests[id]
+	}
+	return subset
 }
 
 // mayRecord is false for a node without a heartbeat, whose registration may wait for the round.
