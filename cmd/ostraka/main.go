@@ -72,7 +72,8 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 		newLocksCommand())
 	addCommandGroup(root, "Snapshots and changes", newSnapshotCommand(), newDiffCommand(), newWatchCommand())
 	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newRoleCommand(), newStatusCommand(),
-		newNodesCommand(), newGatewaysCommand(), newRepairCommand(), newScrubCommand(), newBenchCommand())
+		newNodesCommand(), newGatewaysCommand(), newRepairCommand(), newScrubCommand(),
+		newTopCommand(), newClientsCommand(), newBenchCommand())
 	addCommandGroup(root, "Servers", newDevCommand(), newClusterCommand(), newControllerCommand(), newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newVersionCommand())
 	return root

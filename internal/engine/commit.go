@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -106,6 +107,7 @@ func (c Call) commitMutation(ctx context.Context, id cluster.AllocationID, m *Mu
 	if err != nil {
 		return history.Result{}, err
 	}
+	defer c.engine.control.RecordCommit(time.Now())
 	m.allocation, m.Operation.Author = id, c.author
 	c.clearRedundantUnattended(ctx, id, &m.Operation)
 	path := m.Operation.Changes[0].Path

@@ -36,6 +36,7 @@ func (e *Engine) acceptForwarder(ctx context.Context, state tls.ConnectionState,
 	if err != nil {
 		return nil, err
 	}
+	handleForwarded = forward.CountTraffic(ctx, e.control.GetTrafficCounter(), peer, handleForwarded)
 	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
 		if kind == wire.KindFetchClientWrite || kind == wire.KindHandOverAttempts {
 			e.serveClientWrite(peer, memory, kind, payload, responder)

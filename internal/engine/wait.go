@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
@@ -13,6 +14,7 @@ import (
 
 // readQuorum is coordinator.Coordinator.Read until ctx ends.
 func (c Call) readQuorum(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (*coordinator.ReadResult, error) {
+	defer c.engine.control.RecordLookup(time.Now())
 	defer c.recordRead(id, c.engine.env.Clock.GetElapsed())
 	return wait.ForCallback(ctx, func(done func(*coordinator.ReadResult, error)) {
 		c.engine.router.GetCoordinator(id).Read(options, done)

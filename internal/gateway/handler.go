@@ -66,6 +66,7 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: httpRequest.ArrivalTime, control: h.control}
 	r.id = addCommonHeaders(response)
 	defer h.metrics.recordDuration(r)
+	defer h.countTraffic(r)
 	if r.isWrite() {
 		r.attempt = parseAttempt(r.Header.Get(attemptHeader))
 		// ffmpeg sends as soon as it has connected. The last packet of a large frame can follow the next frames.
@@ -99,6 +100,7 @@ func (h *handler) serveRequest(r *request) error {
 		r.MarkUnauthenticated()
 		return err
 	}
+	r.isAuthenticated = true
 	if err := h.refuseAmbiguousHost(r); err != nil {
 		return err
 	}

@@ -104,5 +104,6 @@ func (o *objectResponse) Write(data []byte) (int, error) {
 	o.sendHeader()
 	count, err := o.request.response.Write(data)
 	o.isPeerGone = err != nil
+	o.request.sentByteCount += int64(count)
 	return count, err
 }

@@ -66,7 +66,10 @@ type request struct {
 	// copySource is nil unless the request is a copy whose source bucket it may read.
 	copySource *copySource
 	// verifiedBody is nil until the body has passed its checks.
-	verifiedBody *payload
+	verifiedBody    *payload
+	isAuthenticated bool
+	// sentByteCount counts the content of a download.
+	sentByteCount int64
 }
 
 func (r *request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }

@@ -62,6 +62,7 @@ func TestAccessControl(t *testing.T) {
 		"reader":     checkReaderCannotForwardAWrite,
 		"hidden":     checkOtherAllocationsAreHidden,
 		"author":     checkAuthorIsTheKey,
+		"traffic":    checkTopNamesALoopingClient,
 		"refusals":   checkBadGrantsAreRefused,
 		"quota":      checkQuotaThroughEachFrontend,
 	} {
@@ -169,7 +170,8 @@ func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client
 		"allocation set admin --retention=0s --force",
 		"allocation set admin --conflict-mode=last-writer-wins",
 		"key create", "key list", "key grant " + u.key.ID + " --write=admin", "key revoke " + u.key.ID,
-		"status", "nodes list", "nodes drain node-0", "repair pause",
+		"status", "nodes list", "nodes drain node-0", "repair pause", "top", "clients list", "nodes ok-to-stop node-0",
+		"nodes maintenance node-0 --for=1h",
 	} {
 		require.Contains(t, c.Run(append(strings.Fields(commandLine), "--config", u.configPath)...).Stderr, "permission denied", commandLine)
 	}

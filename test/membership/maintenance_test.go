@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/test/harness"
 )
 
@@ -48,7 +47,20 @@ func TestMaintenanceKeepsSlotsAndAReplacedNodeGetsItsSlotBack(t *testing.T) {
 	harness.StartWithVariable(t, c, "controller-0", "OSTRAKA_REPLACE_AFTER=500ms")
 	harness.WaitUntilTrue(t, "the node is down", func() bool { return strings.Contains(c.Run("nodes", "list").Stdout, "down,maintenance") })
 	saveFiles("during the maintenance")
+	time.Sleep(harness.ReplaceAfter)
+	require.Zero(t, harness.ListNodesByName(c)[spare].Groups)
+
+	// The pause keeps the replacement from rebuilding the slot before the node is back.
+	runUntilAccepted("repair", "pause")
 	runUntilAccepted("nodes", "maintenance", "--end", members[0])
 	harness.WaitUntilTrue(t, "the node is replaced", func() bool { return harness.ListNodesByName(c)[spare].Groups == 1 })
-	_ = client.NodeActive
+	saveFiles("after the replacement")
+	c.Start(members[0])
+	harness.WaitUntilTrue(t, "the node copies its slot", func() bool { return harness.ListNodesByName(c)[members[0]].IncomingGroups == 1 })
+	runUntilAccepted("repair", "resume")
+	harness.WaitUntilDrained(t, c, spare)
+	c.WaitHealthy()
+	require.Equal(t, members, harness.GetMembers(t, allocation))
+	c.Kill(members[1:5]...)
+	contents.RequireReadable(t, c)
 }

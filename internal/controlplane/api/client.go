@@ -35,6 +35,9 @@ type Client struct {
 	logger      *slog.Logger
 	latencies   *latency.Sampler
 	longProbes  longProbes
+	traffic     TrafficCounter
+	// reporter is nil except for an access key.
+	reporter *clientReporter
 
 	// lifetime ends at Close, and bounds all background work.
 	lifetime context.Context
@@ -82,6 +85,8 @@ func newClient(config Config) (*Client, error) {
 	}
 	if config.Credentials.Self.Role != security.RoleAccessKey {
 		transport.balancer = new(balancer)
+	} else {
+		c.reporter = newClientReporter()
 	}
 	c.refreshRequests, c.superseded = make(chan struct{}, 1), make(chan struct{})
 	c.reportRequests = make(chan *ReportRequest, maxReportCount)

@@ -61,7 +61,7 @@ func (c *Client) newMapRequest() *MapRequest {
 	request.IsLowOnSpace, request.IsDiskHung = c.isLowOnSpace.Load(), c.isDiskHung.Load()
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
-	request.Latencies = c.latencies.GetRates()
+	request.Latencies, request.Client = c.latencies.GetRates(), c.reporter.makeReport()
 	request.SetPosition(c.historyPosition)
 	c.subscriber.completeRequest(request)
 	return request

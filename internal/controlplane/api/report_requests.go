@@ -21,7 +21,12 @@ func (c *Client) AnswerReportRequests(collectReport func(*ReportRequest) NodeRep
 				return
 			case request := <-c.reportRequests:
 				reports.Go(func() error {
-					submission := ReportSubmission{Incarnation: c.incarnation, Round: request.Round, Report: collectReport(request)}
+					submission := ReportSubmission{Incarnation: c.incarnation, Round: request.Round}
+					if request.Traffic != nil {
+						submission.Report.Traffic = c.traffic.serveRequest(request.Traffic)
+					} else {
+						submission.Report = collectReport(request)
+					}
 					if err := send(c.lifetime, c.transport, SubmitReportEndpoint, &submission); err != nil {
 						c.logger.Debug("status report failed", "error", err)
 					}

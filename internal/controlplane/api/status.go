@@ -34,6 +34,8 @@ type ReportRequest struct {
 	LostBlobs []LostBlobs `json:"lost_blobs,omitempty"`
 	// DismissedStripes ends the repair of these stripes, which no file covers, and asks for nothing else.
 	DismissedStripes []LostStripes `json:"dismissed_stripes,omitempty"`
+	// Traffic starts a measurement, or asks for NodeReport.Traffic, and for nothing else.
+	Traffic *TrafficRequest `json:"traffic,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.
@@ -133,6 +135,8 @@ type NodeReport struct {
 	UncoveredPaths []string `json:"uncovered_paths,omitempty"`
 	// UnusedLocations has the LostBlobs.Locations that no file refers to.
 	UnusedLocations []cluster.AllocationID `json:"unused_locations,omitempty"`
+	// Traffic is nil unless the process has made the measurement of ReportRequest.Traffic.
+	Traffic []TrafficRow `json:"traffic,omitzero"`
 	// LacksCatalogEntry means that the node could not sync ReportRequest.CatalogEntry.
 	LacksCatalogEntry bool `json:"lacks_catalog_entry,omitempty"`
 }

@@ -146,6 +146,8 @@ type MapRequest struct {
 	IsDiskHung bool `json:"is_disk_hung,omitempty"`
 	// Latencies is set in the heartbeat of a process that was not idle.
 	Latencies map[string]latency.Rates `json:"latencies,omitempty"`
+	// Client is set by the client of an access key.
+	Client *ClientReport `json:"client,omitempty"`
 	// GatewayReport is set in a gateway's heartbeat.
 	GatewayReport *GatewayReport `json:"gateway_report,omitempty"`
 }

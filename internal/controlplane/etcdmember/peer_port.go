@@ -67,8 +67,8 @@ type PeerPort struct {
 	// Refusals has those of the API too, for this controller's report.
 	Refusals refusalLog
 	// Refreshes are those of the API, for this controller's report.
-	Refreshes  refreshLog
-	OldClients oldClientLog
+	Refreshes refreshLog
+	Clients   clientLog
 }
 
 // OpenPeerPort serves the other controllers until Close.
@@ -89,6 +89,7 @@ func OpenPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *Position
 	mux.Handle("GET "+PositionsPath, p.requireCompatiblePeer(http.HandlerFunc(p.servePositions)))
 	mux.Handle("POST "+rejoinPath+"{name...}", p.requireCompatiblePeer(p.requireMember(p.serveRejoin)))
 	mux.Handle("GET "+reportPath, p.requireCompatiblePeer(p.requireMember(p.serveReport)))
+	mux.Handle("GET "+clientsPath, p.requireCompatiblePeer(http.HandlerFunc(p.serveClients)))
 	mux.Handle("POST "+databaseCheckPath, p.requireCompatiblePeer(p.requireMember(p.serveDatabaseCheck)))
 	mux.Handle("/", p.requireMember(p.serveEtcd))
 	p.server = &http.Server{

@@ -25,8 +25,8 @@ type ControllerReport struct {
 	// Refreshes show the processes that reach this controller, also if they do not reach the leader.
 	Refreshes []MapRefresh `json:"refreshes,omitempty"`
 	// OldClients has some of the OldClientCount connections.
-	OldClients     []OldClient `json:"old_clients,omitempty"`
-	OldClientCount int         `json:"old_client_count,omitempty"`
+	OldClients     []api.ClientInfo `json:"old_clients,omitempty"`
+	OldClientCount int              `json:"old_client_count,omitempty"`
 }
 
 // MakeReport describes this controller.
@@ -34,7 +34,7 @@ func (p *PeerPort) MakeReport(member *Member) *ControllerReport {
 	report := &ControllerReport{IsVoting: member.checkQuorum() == nil && member.IsVoter() && !p.isDisputed.Load()}
 	report.Build, report.Refusals = wire.GetBuild(), p.Refusals.listRefusals()
 	report.Refreshes = p.Refreshes.listRefreshes(time.Now())
-	report.OldClients, report.OldClientCount = p.OldClients.listClients()
+	report.OldClients, report.OldClientCount = p.Clients.listOldClients()
 	if certificate := p.Config.DashboardCertificate; certificate != nil {
 		report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--dashboard-tls-cert", time.Now())
 	}
@@ -55,23 +55,31 @@ func (p *PeerPort) serveReport(member *Member, w http.ResponseWriter, _ *http.Re
 
 // FetchReports returns an entry for each controller by name, which is nil if it did not answer before ctx ended.
 func (p *PeerPort) FetchReports(ctx context.Context) map[string]*ControllerReport {
+	own := p.MakeReport(p.member.Load())
+	reports := fetchFromPeers[ControllerReport](ctx, p, reportPath)
+	reports[p.Config.Name] = own
+	return reports
+}
+
+// fetchFromPeers is FetchReports for any path, and only for the other controllers.
+func fetchFromPeers[Reply any](ctx context.Context, p *PeerPort, path string) map[string]*Reply {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	reports := map[string]*ControllerReport{p.Config.Name: p.MakeReport(p.member.Load())}
+	replies := map[string]*Reply{}
 	for name := range p.Config.Peers {
 		if name == p.Config.Name {
 			continue
 		}
 		calls.Go(func() {
-			var report *ControllerReport
-			if p.callPeer(ctx, http.MethodGet, name, reportPath, api.StatusEndpoint.Wait, &report) != nil {
-				report = nil
+			reply := new(Reply)
+			if p.callPeer(ctx, http.MethodGet, name, path, api.StatusEndpoint.Wait, reply) != nil {
+				reply = nil
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			reports[name] = report
+			replies[name] = reply
 		})
 	}
 	calls.Wait()
-	return reports
+	return replies
 }

@@ -86,6 +86,9 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.StatusEndpoint, admins, leaderOnly, newQueryHandler(c.health.GetStatus))
 	addRoute(c, mux, api.WaitForRepairEndpoint, admins, leaderOnly, newQueryHandler(c.health.WaitForRepair))
 	addRoute(c, mux, api.OverviewEndpoint, admins, leaderOnly, newQueryHandler(c.health.GetOverview))
+	addRoute(c, mux, api.BeginTrafficEndpoint, admins, leaderOnly, c.beginTraffic)
+	addRoute(c, mux, api.EndTrafficEndpoint, admins, leaderOnly, c.endTraffic)
+	addRoute(c, mux, api.ListClientsEndpoint, admins, linearizable, c.listClients)
 	addRoute(c, mux, api.BackupEndpoint, admins, linearizable, c.encodeBackup)
 	addRoute(c, mux, api.SubmitRecordsEndpoint, nodes, leaderOnly, c.mergeRecords)
 	addRoute(c, mux, api.SubmitCatalogEndpoint, nodes, leaderOnly, c.mergeCatalog)
@@ -187,7 +190,7 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 	}
 	from, err := c.authenticatePeer(peer)
 	from.build, _ = api.ParseBuildHeader(r.Header) // requireCompatibleBuild has checked it.
-	c.recordOldClient(r, from)
+	c.recordClient(r, from)
 	if err := c.checkRevocationsAreKnown(from, r.URL.Path); err != nil {
 		return caller{}, err
 	}

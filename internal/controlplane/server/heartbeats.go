@@ -60,7 +60,7 @@ func (c *controller) handleConnectionState(conn net.Conn, connectionState http.C
 	c.health.Liveness.HandleConnectionState(conn, connectionState)
 	if connectionState == http.StateClosed {
 		c.peers.Refreshes.ForgetConnection(conn.RemoteAddr().String())
-		c.peers.OldClients.ForgetConnection(conn.RemoteAddr().String())
+		c.peers.Clients.ForgetConnection(conn.RemoteAddr().String())
 	}
 }
 

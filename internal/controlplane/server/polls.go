@@ -55,6 +55,7 @@ func (c *controller) buildDelta(from caller, request *api.MapRequest, isFinal bo
 }
 
 func (c *controller) getMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+	c.peers.Clients.RecordReport(getConnection(ctx).remoteAddress, request.Client)
 	c.peers.Refreshes.RecordRefresh(getProcess(from), getConnection(ctx).remoteAddress, request)
 	return c.buildDelta(from, request, true)
 }
@@ -66,6 +67,7 @@ func (c *controller) getMaxWatchCount() int {
 }
 
 func (c *controller) watchMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+	c.peers.Clients.RecordReport(getConnection(ctx).remoteAddress, request.Client)
 	watchCount := c.watchCount.Add(1)
 	defer c.watchCount.Add(-1)
 	// A client of release 0.2.0 would repeat its poll at once.

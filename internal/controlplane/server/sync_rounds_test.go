@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -168,4 +169,23 @@ func TestNewLeaderAcknowledgesNoChangeBeforeTheNodesHaveCalled(t *testing.T) {
 		}
 		require.NoError(t, c.syncChange(t.Context(), anyRecorders), "the node has had the time to call")
 	})
+}
+
+func TestRoundAsksTheSameNodesAndFewMoreThanItNeeds(t *testing.T) {
+	requests := map[cluster.NodeID]*api.ReportRequest{}
+	for id := range cluster.NodeID(600) {
+		requests[id+1] = new(api.ReportRequest)
+	}
+	require.Len(t, selectRecorders(requests, 200), 250)
+	require.Equal(t, selectRecorders(requests, 200), selectRecorders(requests, 200))
+	require.Nil(t, selectRecorders(requests, math.MaxInt), "a revocation must reach every node")
+}
+
+func TestOnlyTheStartOrStopOfAGatewayIsDelayed(t *testing.T) {
+	require.True(t, hasOnlyGateways(&api.MapDelta{Gateways: []cluster.Gateway{{Up: true}, {}}}))
+	for _, delta := range []api.MapDelta{
+		{}, {Gateways: []cluster.Gateway{{}, {IsRemoved: true}}}, {Gateways: []cluster.Gateway{{}}, ClearCaches: true},
+	} {
+		require.False(t, hasOnlyGateways(&delta))
+	}
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -22,15 +21,6 @@ const (
 	clientReturnPeriod = 2 * time.Second
 	maxNamedObstacles  = 20
 )
-
-// recordOldClient takes an authenticated request.
-func (c *controller) recordOldClient(r *http.Request, from caller) {
-	if from.key != nil && from.build.MaxVersion < wire.GetMinClientVersion(wire.MaxVersion) {
-		c.peers.OldClients.RecordClient(r.Context(), etcdmember.OldClient{
-			KeyID: from.key.ID, KeyName: from.key.Name, Address: getConnection(r.Context()).remoteAddress, Release: from.build.Release,
-		})
-	}
-}
 
 func (c *controller) upgradeCluster(ctx context.Context, _ caller, options *api.UpgradeOptions) (*api.UpgradeResult, error) {
 	if etcdmember.ReadState(c.mirror, func(s *state.State) bool { return s.Header.ClusterVersion == wire.MaxVersion }) {

@@ -43,7 +43,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		server: s, peer: peer, version: rpc.GetVersion(state), lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations),
 	}
 	handleBulkFetch := newBulkFetchHandler(s.node, sender)
-	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
+	return forward.CountTraffic(ctx, s.control.GetTrafficCounter(), peer, func(kind wire.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
 		if kind == wire.KindRead || kind == wire.KindPrepare || kind == wire.KindAccept {
 			recordFlow(responder, payload, peer)
@@ -81,7 +81,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 				bufferpool.Release(payload)
 			}
 		}
-	}, nil
+	}), nil
 }
 
 // recordFlow takes a request whose encoding begins with its allocation.

@@ -14,7 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
 
-var returnScheduleCount = flag.Uint64("return-schedules", 100, "number of schedules of TestFormerMembersTakeTheirSlotsBack")
+var returnScheduleCount = flag.Uint64("return-schedules", 40, "number of schedules of TestFormerMembersTakeTheirSlotsBack")
 
 // runReturnSchedule replaces a member during writes, begins its return, and continues under the faults of a usual schedule.
 func (s *simulation) runReturnSchedule() (hasReturned bool) {

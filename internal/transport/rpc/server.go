@@ -51,6 +51,11 @@ type ServerConfig struct {
 	build cluster.Build
 }
 
+type remoteAddressKey struct{}
+
+// GetRemoteAddress takes the context of ServerConfig.Accept.
+func GetRemoteAddress(ctx context.Context) net.Addr { return ctx.Value(remoteAddressKey{}).(net.Addr) }
+
 // Server serves the connections of Pools.
 type Server struct {
 	config ServerConfig
@@ -132,7 +137,7 @@ func (s *Server) startConnection(connection net.Conn) {
 }
 
 func (s *Server) serveConnection(connection net.Conn) error {
-	ctx, cancel := context.WithCancel(s.ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(s.ctx, remoteAddressKey{}, connection.RemoteAddr()))
 	defer cancel()
 	c := newServerConnection(newStream(connection, s.config.TLS, tls.Server), &s.watch, cancel)
 	c.loss, c.lossMeter = new(connectionLoss), &s.loss

@@ -28,6 +28,14 @@ type Responder struct {
 	connection  *serverConnection
 	callID      uint64
 	requestSize int
+	// observeReply may be nil.
+	observeReply func(byteCount int)
+}
+
+// WithObserver returns a responder that calls observeReply with the size of its answer. That must not block, or use the connection.
+func (r Responder) WithObserver(observeReply func(byteCount int)) Responder {
+	r.observeReply = observeReply
+	return r
 }
 
 // IsExpected reports whether the client waits for an answer. If not, Reply and Fail are optional and do nothing.
@@ -194,6 +202,7 @@ func (c *serverConnection) finishRequest(r Responder, h header, value codec.Valu
 	c.hasCapacity.Signal()
 
 	var err error
+	queuedBytes := c.queue.byteCount
 	if c.queue.byteCount < maxQueuedReplyBytes {
 		err = c.queue.push(h, value)
 	} else {
@@ -201,6 +210,9 @@ func (c *serverConnection) finishRequest(r Responder, h header, value codec.Valu
 	}
 	if err != nil {
 		_ = c.queue.push(encodeError(r.callID, err)) // An error frame is never too large.
+	}
+	if r.observeReply != nil {
+		r.observeReply(c.queue.byteCount - queuedBytes)
 	}
 	if r.callID == c.inlineCallID {
 		return
