@@ -30,6 +30,9 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [collection](collection.md) | Committed prunes free space, by ages in uptime | Superseded in part by [pruning.md](pruning.md), for the conditions of a prune and the ages of versions |
 | [access](access.md) | A grant reaches back to the version at which it was given | Current |
 | [roles-and-patterns](roles-and-patterns.md) | Each process caches roles beside keys, and matches patterns itself | Current |
+| [maintenance](maintenance.md) | Maintenance suspends replacements, and a returned node takes its slot back by a handover | Current |
+| [top](top.md) | Nodes and gateways count requests only while an admin asks | Current |
+| [controller-load](controller-load.md) | What the controllers spend at full size, and what was taken off the leader | Current |
 | [encrypted-secrets](encrypted-secrets.md) | Secrets are encrypted between the state and etcd, from cluster version 5 | Current |
 | [format-3](format-3.md) | Stored types have tagged fields, and files have identities | Current |
 | [format-4](format-4.md) | One batch upgrades an allocation, once seven members know the cluster version | Current |

@@ -24,8 +24,8 @@ import (
 var (
 	binaryPath       = flag.String("binary", "ostraka", "program that runs the controllers")
 	parentDirectory  = flag.String("directory", "", "directory below which the controllers keep their data during the run")
-	portBase         = flag.Int("port-base", 16000, "first loopback port; each controller takes three, for its API, its peers and its profiler")
-	controllerCount  = flag.Int("controllers", 3, "number of controllers; each holds connections on up to three quarters of its descriptor limit")
+	portBase         = flag.Int("port-base", 16000, "first loopback port; each controller takes three: API, peers and profiler")
+	controllerCount  = flag.Int("controllers", 3, "number of controllers; the descriptor limit bounds the connections of each")
 	nodeCount        = flag.Int("nodes", 600, "number of nodes")
 	gatewayCount     = flag.Int("gateways", 35, "number of gateways")
 	allocationCount  = flag.Int("allocations", 80_000, "number of allocations")

@@ -84,7 +84,8 @@ type Traffic struct {
 
 // RankTraffic orders rows by their largest share of the requests, the bytes or the concurrency, and returns the first maxCount.
 func RankTraffic(rows []TrafficRow, maxCount int) []TrafficRow {
-	total := TrafficRow{RequestRate: math.SmallestNonzeroFloat64, ByteRate: math.SmallestNonzeroFloat64, Concurrency: math.SmallestNonzeroFloat64}
+	const minTotal = math.SmallestNonzeroFloat64
+	total := TrafficRow{RequestRate: minTotal, ByteRate: minTotal, Concurrency: minTotal}
 	for index := range rows {
 		AddRates(&total, &rows[index])
 	}

@@ -1,0 +1,3 @@
+# The controllers at full size
+
+Status: current
