@@ -61,7 +61,7 @@ Evicting a poll would only make its client reconnect. A controller now holds pol
 
 ## What stands in the way
 
-- A login costs about 14 requests, of which ten are the members' lookups of the key. Those all go to the leader, which used 5.5 cores at 1,000 logins a second. Most of that is HTTP/2, system calls and the scheduler; TLS is 8%.
-  Followers could serve them, or a client could show the members a record that the controllers have signed.
+- A login costs about 14 requests, of which ten are the members' lookups of the key. Those all went to the leader, which used 5.5 cores at 1,000 logins a second. Most of that is HTTP/2, system calls and the scheduler; TLS is 8%.
+  [Followers now serve them too](controller-load.md). A client could instead show the members a record that the controllers have signed.
 - A change of a gateway still wakes every client, and an admin key's poll gets the ID of every changed key.
 - A real recovery clears all keys, and each node then looks up those that it uses, one by one.

@@ -41,4 +41,4 @@ The pause did not halve the time, as the count of rounds suggested. It also appl
 ## What stands in the way
 
 The bytes are at the limit of storing every key on every node. The leader sends all of them, with 5.4 cores, so a link of 1 Gbit/s alone needs 24 s.
-The followers could serve the shards, but a paused follower would then delay the rounds of revocations. The time also follows the callers' concurrency: a single caller creates about 10 keys a second at this size, by the duration of a round.
+[The followers now serve shards too](controller-load.md), and a paused one delays a round by 300 ms. The time also follows the callers' concurrency: a single caller creates about 10 keys a second at this size, by the duration of a round.
