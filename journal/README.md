@@ -186,5 +186,6 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [time-at-full-size-first-changes](time-at-full-size-first-changes.md) | The same with load reports, one round on 7 members and partial maps | Record |
 | [time-at-full-size-with-homes](time-at-full-size-with-homes.md) | The same with idle ballots and stable homes | Record |
 | [time-at-full-size-with-separate-gateways](time-at-full-size-with-separate-gateways.md) | The same with more generators, and gateways on their own machines | Record |
+| [time-at-full-size-with-busy-allocations](time-at-full-size-with-busy-allocations.md) | The same after the fix for busy allocations | Record |
 | [cost-of-format-3](cost-of-format-3.md) | What format 3 and the rules against losses cost | Record |
 | [cost-of-format-3-fixes](cost-of-format-3-fixes.md) | What the fixes to the format 3 release cost | Record |
