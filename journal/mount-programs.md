@@ -42,6 +42,39 @@ Ten nodes with fsync and TLS, and two mounts, on an otherwise idle machine with 
 | Absent name, beside a writer | 4.7; 4.8; 4.7 | 4.0; 4.2; 4.1 | |
 | New file, beside a writer | 10.6; 11.7; 11.5 | 10.6; 10.8; 10.9 | |
 
+### Beside the peers
+
+The same machine type and round trip, alternately, three times. The two peers ran at the same time on one disk, and Ostraka beside two other clusters with 50 op/s each, so all are somewhat slower than alone.
+CephFS is ceph-fuse with 6+4 data, and SeaweedFS has 3 copies and may show a file 1 s late. Times are in ms.
+
+| Job | Ostraka | CephFS | SeaweedFS |
+|---|---|---|---|
+| New file, with `fsync` | 8.2; 9.2; 9.2 | 16.5; 15.4; 15.5 | 31.0; 30.1; 31.0 |
+| Deep save, after a pause | 11.4; 13.1; 11.3 | 31.2; 31.5; 30.6 | 48.3; 46.2; 46.1 |
+| Deep open, after a pause | 4.7; 4.7; 4.5 | 1.1; 1.6; 1.6 | 27.7; 28.5; 28.0 |
+| `tar x` | 10,446; 10,941; 10,525 | 8,276; 7,882; 7,653 | 35,039; 34,326; 33,702 |
+| `git clone` | 9,201; 9,257; 9,006 | 5,011; 4,934; 4,675 | 19,674; 19,718; 19,202 |
+| `git status` | 675; 741; 719 | 982; 894; 919 | 80; 88; 90 |
+| Warm Python import | 2,884; 2,945; 2,890 | 8,825; 8,895; 8,684 | 4,408; 4,471; 4,336 |
+| `find` | 355; 374; 369 | 1,330; 1,352; 1,389 | 264; 269; 261 |
+| `ls -lR` | 445; 482; 462 | 2,791; 2,890; 2,802 | 190; 154; 145 |
+
+### The studio's mounts
+
+`ostraka bench --clients 100 --mounts 30 --allocations 3 --rate 50`, for 25 s at a round trip of 2.7 ms. These are medians in ms, of 13 to 25 deletions and listings, and 70 to 190 of the others. A Go client's save took 8.5.
+
+| Call | Rounds now | Before | After |
+|---|---|---|---|
+| Open and read | 1 | 6.9; 7.0; 6.9 | 6.3; 6.8; 6.4 |
+| `stat` | 1 | 6.3; 6.6; 6.4 | 5.8; 6.1; 5.6 |
+| Save | 2, and any for the ballot | 15.8; 16.5; 16.4 | 15.6; 15.6; 15.0 |
+| Deletion | 2 | 14.2; 12.9; 12.2 | 9.1; 9.8; 14.0 |
+| Listing of 5 files, with their sizes | Up to 7 | 24.2; 26.5; 24.8 | 24.7; 25.2; 24.1 |
+
+The guess that the nine reads of a path made its open slow was mostly wrong: two reads gained 0.5 ms. An open has one round and takes two round trips' time, so about 3 ms are spent on the client. That was not profiled on an idle machine.
+The trace shows eight lookups that follow the round one by one, each with two files of `/proc`. They could run during the round, if known directories were answered at once and the last lookup confirmed the path.
+That would spend the kernel's one repetition of a call on a wrong guess, and was not built. A sleep for a caller that has not blocked yet was the other suspect; it did not occur in 15 opens on a loaded machine.
+
 ## Memory
 
 A node took 1.6 KB until the kernel forgot its inode. The mount now queues its nodes, and asks the kernel to drop the oldest beyond 40,000. Open files, files with pages, and directories with known names move to a queue of 200,000.
