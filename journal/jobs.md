@@ -37,4 +37,6 @@ The first test of that found a wrong time: a copy of a file without a time attri
 ## Results
 
 150 random jobs of 25 calls each published exactly the tree that they had seen. Of 60 jobs that were killed during their publication, 52 had published everything, and 8 nothing.
+200 jobs that waited for one signal then published 400 files into two directories that each had created, in about 2 s and without a failure. That was on loopback, on a busy machine.
+At a round trip of 2 ms, with a load average of 490 on 32 cores, `tar` took 4.2 s and `git clone` 4.0 s in one run of `scripts/bench-farm.sh`. Those are upper bounds.
 A job with 85,000 new files is one version. One with 34,001 new files in an existing directory is refused for its 102,005 conditions, and keeps its output. A condition on a name in all three forms would remove that limit.

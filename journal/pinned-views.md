@@ -34,4 +34,28 @@ The earlier cache, slots in one unlinked file, was cheaper for each block, but i
 
 ## Results
 
-Tests hold the counts. A search of 20 packages takes 2 quorum reads and one for each file. Repeated, it makes no request to the mount at all. After a restart, and at a later version, it takes the 2 alone.
+The program is `import pip._internal.commands.install`, with 347 files and 21 search directories, followed by `curl --version` with 20 directories in `LD_LIBRARY_PATH`. Tests hold such counts.
+
+| Both programs | Quorum reads | Requests from the kernel |
+|---|---|---|
+| Cold, without the prefetch below | 356 | 1,765 |
+| Warm | 0 | 0 |
+| After a restart with the same cache directory | 10 | 1,765 |
+| Warm, through `.snapshots` | 1 a second | 400 to 760, for opens and closes |
+
+The cold import still took one round for each file. So the second read of a small file with one extension now fetches up to 32 neighbors: in any order in a directory of up to 128 entries, and otherwise only in the order of the listing.
+A round trip of 20 ms makes the rounds visible on a busy machine. All three mounted one snapshot of a cluster of release 0.2.0, alternately:
+
+| Cold import at 20 ms | Two runs, s | Quorum reads |
+|---|---|---|
+| Release 0.2.0 | 32.5; 31.0 | |
+| Pinned view | 9.8; 9.5 | 356 |
+| With the prefetch | 4.0; 3.9 | 428 |
+
+With the bound on nodes lowered to 4,096, `find -size` in a directory of 60,000 files made 55,264 reads instead of 18: each evicted name beyond the first page was read singly, although its page was cached. A lookup now uses that page.
+
+## What stands in the way
+
+- The times against the local disk need an idle machine: `bin/netdelay -round-trip 2ms scripts/bench-farm.sh`. A warm view makes no request, so only the kernel's FUSE code can differ.
+- A listing has no content, so the cold floor is about two rounds for each directory, and one read for each file. A read of several files would need a new query.
+- Each process lists again after its start. Pages could be kept on the disk too, but only for jobs that use the same version.

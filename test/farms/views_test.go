@@ -96,6 +96,9 @@ func testLargeDirectory(t *testing.T, f *fixture) {
 	require.NoFileExists(t, m.getPath("frames/5000"))
 	require.Equal(t, "0001\n", m.requireScript("readlink frames/4101"))
 	require.Equal(t, expected, m.requireScript("ls frames"))
+	readCount := m.readCounter("pinned_reads")
+	m.requireScript("for n in $(seq 100); do test ! -e frames/4050.$n; done")
+	require.Less(t, m.readCounter("pinned_reads"), readCount+10, "only the lease needs a read")
 
 	directory, err := os.Open(f.startMount("", "--at-version=latest").getPath("frames"))
 	require.NoError(t, err)

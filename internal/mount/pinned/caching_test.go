@@ -92,3 +92,21 @@ func TestPageCacheKeepsRecentlyUsedPages(t *testing.T) {
 	require.Len(t, c.elements, 3)
 	require.Equal(t, 9, c.usedBytes)
 }
+
+func TestSiblingsArePrefetchedOnlyAfterSimilarReads(t *testing.T) {
+	countPrefetches := func(entryCount int, readIndexes ...int) (counts []int) {
+		stored := make([]history.Entry, entryCount)
+		for index := range stored {
+			stored[index] = history.Entry{Path: fmt.Sprintf("%04d.pyc", index), File: history.File{Size: 1}}
+		}
+		stored[3].Path, stored[4].File.Size = "0003.txt", 1<<20
+		var reads siblingReads
+		listed := new(View).makePage(pageKey{}, stored, true)
+		for _, index := range readIndexes {
+			counts = append(counts, len(reads.recordRead(listed, stored[index].Path)))
+		}
+		return counts
+	}
+	require.Equal(t, []int{0, 0, 0, siblingWindow - 3, 8, 0}, countPrefetches(siblingWindow+8, 9, 3, 7, 1, 2, 5))
+	require.Equal(t, []int{0, 0, 0, siblingWindow, 1}, countPrefetches(1000, 500, 20, 700, 701, 702))
+}

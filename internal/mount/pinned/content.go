@@ -27,15 +27,7 @@ func (v *View) OpenContent(ctx context.Context, entry *Entry) (*content.Version,
 	switch {
 	case file.Extents != nil || file.Size == 0:
 	case file.Size <= erasure.InlineLimit:
-		source := v.makeSource(entry)
-		source.Download = func(extent, _ history.Extent) ([]byte, error) {
-			data, err := v.readSmallFile(entry)
-			if err != nil {
-				return nil, err
-			}
-			return data[extent.Offset:][:extent.Length], nil
-		}
-		return content.NewVersion(source, []history.Extent{{Blob: makeAliasBlob(entry), Length: file.Size}}), nil
+		return v.openSmallFile(entry), nil
 	default:
 		result, err := v.readFile(ctx, entry, false)
 		if err != nil {
@@ -44,6 +36,18 @@ func (v *View) OpenContent(ctx context.Context, entry *Entry) (*content.Version,
 		file = result.Answer.File
 	}
 	return content.NewVersion(v.makeSource(entry), file.Extents), nil
+}
+
+func (v *View) openSmallFile(entry *Entry) *content.Version {
+	source := v.makeSource(entry)
+	source.Download = func(extent, _ history.Extent) ([]byte, error) {
+		data, err := v.readSmallFile(entry)
+		if err != nil {
+			return nil, err
+		}
+		return data[extent.Offset:][:extent.Length], nil
+	}
+	return content.NewVersion(source, []history.Extent{{Blob: makeAliasBlob(entry), Length: entry.File.Size}})
 }
 
 // makeAliasBlob names a small file's content by what a listing has: its path, and the version, time and digests of its last change.

@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/mount/kernel"
+	"github.com/picoleta/ostraka/internal/mount/tree"
 )
 
 // dotEntryCount is the position of a directory's first stored entry.
@@ -32,7 +33,7 @@ func (f *FileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		if f.fillKnownChild(r, name, out) {
 			return nil
 		}
-		entry, err := r.view.FindEntry(ctx, &r.entry, name)
+		entry, err := f.findEntry(ctx, r.node, name)
 		if entry != nil {
 			f.fillChild(r, entry, out)
 		} else {
@@ -41,6 +42,20 @@ func (f *FileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, 
 		}
 		return err
 	})
+}
+
+// findEntry prefers a later page of a large directory, if a listing has left that in the cache.
+func (f *FileSystem) findEntry(ctx context.Context, directory *node, name string) (*Entry, error) {
+	path, v := directory.entry.Path, directory.view
+	start := f.findPageStart(directory, func(start pageStart) bool { return start.startAfter >= path+name })
+	if start.startAfter != "" && tree.CheckName(path, name, 0) == nil {
+		if cached := f.caches.pages.findPage(v.makePageKey(path, start.startAfter)); cached != nil {
+			if entry, isKnown := cached.findEntry(name); isKnown {
+				return entry, nil
+			}
+		}
+	}
+	return v.FindEntry(ctx, &directory.entry, name)
 }
 
 // fillKnownChild renews a name whose page may have been evicted.
@@ -96,7 +111,8 @@ func addListedName(out *fuse.DirEntryList, listed fuse.DirEntry) *fuse.EntryOut 
 
 // listEntries adds entries from position on. It reads no page after it has given out a reference, which an error would leak.
 func (f *FileSystem) listEntries(ctx context.Context, r request, position uint64, out *fuse.DirEntryList) error {
-	for start, hasAdded := f.findPageStart(r.node, position), false; !hasAdded; {
+	start := f.findPageStart(r.node, func(start pageStart) bool { return start.position > position })
+	for hasAdded := false; !hasAdded; {
 		listed, err := r.view.loadPage(ctx, r.entry.Path, start.startAfter)
 		if err != nil {
 			return err
@@ -123,12 +139,12 @@ func (f *FileSystem) listEntries(ctx context.Context, r request, position uint64
 	return nil
 }
 
-// findPageStart returns the last known one up to position.
-func (f *FileSystem) findPageStart(directory *node, position uint64) pageStart {
+// findPageStart returns the last known one that is not too late.
+func (f *FileSystem) findPageStart(directory *node, isTooLate func(pageStart) bool) pageStart {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	starts := directory.pageStarts
-	if count := sort.Search(len(starts), func(index int) bool { return starts[index].position > position }); count > 0 {
+	if count := sort.Search(len(starts), func(index int) bool { return isTooLate(starts[index]) }); count > 0 {
 		return starts[count-1]
 	}
 	return pageStart{position: dotEntryCount}

@@ -67,6 +67,7 @@ func (f *FileSystem) loadContent(ctx context.Context, n *node) (*content.Version
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		n.parent.frames.RecordOpen(n.entry.Name, n.entry.File.Size, f.caches.Content, n.parent.findContent)
+		f.prefetchSiblings(n)
 	}
 	return version, err
 }

@@ -30,12 +30,8 @@ func (v *View) FindEntry(ctx context.Context, directory *Entry, name string) (*E
 	if err != nil {
 		return nil, err
 	}
-	if index, isFound := first.shownIndexes[name]; isFound {
-		return &first.entries[index], nil
-	}
-	// Of the stored paths of a name, that of a directory sorts last.
-	if first.isLast || directory.Path+name+"/" <= first.getLastPath() {
-		return nil, nil
+	if entry, isKnown := first.findEntry(name); isKnown {
+		return entry, nil
 	}
 	return v.readEntry(ctx, directory.Path, name)
 }

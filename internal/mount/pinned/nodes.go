@@ -46,6 +46,7 @@ type node struct {
 	// pageStarts has the known pages of a directory after its first one, in order.
 	pageStarts []pageStart
 	frames     frames.Sequences
+	siblings   siblingReads
 	// snapshotName belongs to the root of a view in a directory of snapshots.
 	snapshotName snapshotName
 }

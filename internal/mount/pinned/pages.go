@@ -40,6 +40,15 @@ func (p *page) isShown(index int) bool {
 	return isFound && shownIndex == index
 }
 
+// findEntry needs a name that sorts after key.startAfter. isKnown is false if a later page may have it.
+func (p *page) findEntry(name string) (entry *Entry, isKnown bool) {
+	if index, isFound := p.shownIndexes[name]; isFound {
+		return &p.entries[index], true
+	}
+	// Of the stored paths of a name, that of a directory sorts last.
+	return nil, p.isLast || p.key.directoryPath+name+"/" <= p.getLastPath()
+}
+
 // getLastPath needs a page that is not the last one.
 func (p *page) getLastPath() string { return p.entries[len(p.entries)-1].Path }
 
