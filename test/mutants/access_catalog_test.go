@@ -10,6 +10,9 @@ var _ = registerMutants([]mutant{
 	{"pattern-reaches-earlier-versions", "internal/controlplane/api.TestPatternReachesOnlyChosenNamesAndLaterVersions", []edit{
 		{"controlplane/api/permission.go", "entry.ID.Serial > grant.LastSerial", "true"},
 	}},
+	{"returned-node-keeps-its-vote", "internal/controlplane/membership.TestFormerMemberTakesItsSlotBackByAHandover", []edit{
+		{"controlplane/membership/maintenance.go", "s.startCopy(group, former)", "group.Members[former.Slot].Node = former.Node"},
+	}},
 	{"role-passes-for-a-key", "internal/controlplane/api.TestChangeOfARoleCostsOneLookupForAllItsKeys", []edit{
 		{"base/security/access_key.go", "strings.HasPrefix(id, roleIDPrefix)", "strings.HasPrefix(id, `-`)"},
 	}},
