@@ -39,6 +39,8 @@ func TestCluster(t *testing.T) {
 		"List":                    testList,
 		"History":                 testHistory,
 		"Log":                     testLog,
+		"ChangesInSteps":          testChangesInSteps,
+		"LogOfAnOldPath":          testLogOfAnOldPath,
 		"Settings":                testSettings,
 		"RecreatedAllocation":     testRecreatedAllocation,
 		"Grants":                  testGrants,

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"iter"
+
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // The values of Difference.Kind.
@@ -23,12 +25,56 @@ type Difference struct {
 }
 
 // Diff iterates in byte order over the paths with prefix that differ between two readable versions, and ends after an error.
-// A file that was written in between counts as modified, also with equal content. Diff lists both versions, in constant memory.
+// A file that was written in between counts as modified, also with equal content.
+// The nodes compare about a thousand files for each part of prefix that has changed since the earlier version.
 func (a *Allocation) Diff(ctx context.Context, prefix string, fromVersion, toVersion uint64) iter.Seq2[Difference, error] {
+	return a.AtVersion(toVersion).diffFrom(ctx, prefix, fromVersion)
+}
+
+// diffFrom is Diff up to the version of the handle. Without one, each page is compared with the then current files.
+func (a *Allocation) diffFrom(ctx context.Context, prefix string, fromVersion uint64) iter.Seq2[Difference, error] {
+	if !a.hasScanQueries() {
+		return a.compareListings(ctx, prefix, fromVersion)
+	}
+	query := history.Query{Kind: history.QueryDiff, Path: prefix, Version: fromVersion, ToVersion: history.CurrentVersion}
+	if pinned := a.getHandle().GetPinnedVersion(); pinned != nil {
+		query.ToVersion = min(*pinned, history.CurrentVersion-1)
+	}
+	return func(yield func(Difference, error) bool) {
+		for scan, err := range a.scanPages(ctx, query) {
+			if err != nil {
+				yield(Difference{}, a.wrapError("compare", prefix, err))
+				return
+			}
+			for index := range scan.Differences {
+				if !yield(makeDifference(&scan.Differences[index]), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func makeDifference(stored *history.Difference) Difference {
+	difference := Difference{Kind: DifferenceModified, Path: stored.Path}
+	if stored.From == nil {
+		difference.Kind = DifferenceAdded
+	} else {
+		difference.From = new(makeFileInfo(stored.Path, stored.From))
+	}
+	if stored.To == nil {
+		difference.Kind = DifferenceDeleted
+	} else {
+		difference.To = new(makeFileInfo(stored.Path, stored.To))
+	}
+	return difference
+}
+
+func (a *Allocation) compareListings(ctx context.Context, prefix string, fromVersion uint64) iter.Seq2[Difference, error] {
 	return func(yield func(Difference, error) bool) {
 		from := newListCursor(a.AtVersion(fromVersion).List(ctx, ListOptions{Prefix: prefix}))
 		defer from.stop()
-		to := newListCursor(a.AtVersion(toVersion).List(ctx, ListOptions{Prefix: prefix}))
+		to := newListCursor(a.List(ctx, ListOptions{Prefix: prefix}))
 		defer to.stop()
 		for from.err == nil && to.err == nil && (from.file != nil || to.file != nil) {
 			if difference, isFound := compareNextPath(from, to); isFound && !yield(difference, nil) {

@@ -78,11 +78,7 @@ func (a *Allocation) Log(ctx context.Context) iter.Seq2[LogRecord, error] {
 				return
 			}
 			for index := range answer.Log {
-				record := makeLogRecord(&answer.Log[index])
-				for index := range record.Operations {
-					record.Operations[index].AuthorName = names.findName(ctx, record.Operations[index].Author)
-				}
-				if !yield(record, nil) {
+				if !yield(names.makeRecord(ctx, &answer.Log[index]), nil) {
 					return
 				}
 				query.AtVersion, query.Version = true, answer.Log[index].Batch.Version-1
@@ -101,6 +97,14 @@ func (a *Allocation) checkVersionIsReadable(ctx context.Context, version uint64)
 		return nil
 	}
 	return err
+}
+
+func (n *authorNames) makeRecord(ctx context.Context, entry *history.LogEntry) LogRecord {
+	record := makeLogRecord(entry)
+	for index := range record.Operations {
+		record.Operations[index].AuthorName = n.findName(ctx, record.Operations[index].Author)
+	}
+	return record
 }
 
 func makeLogRecord(entry *history.LogEntry) LogRecord {

@@ -123,6 +123,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [status-evidence](status-evidence.md) | The status asserts only what it has measured | Current |
 | [placement-by-bytes](placement-by-bytes.md) | Slots are placed and balanced by bytes | Current |
 | [small-slots](small-slots.md) | New blobs avoid a data group with a large slot, so all survivors share a lost rack | Current |
+| [file-sums](file-sums.md) | Spans of paths store sums and a version, so `du` and `diff` skip most files. `mv` and `restore` can work in steps | Current |
 | [relocation](relocation.md) | A blob moves to another group by a record that names its copy, so large allocations spread by default | Current |
 
 ## Interfaces

@@ -74,7 +74,7 @@ A small spread save of over 100 ms panicked after a rebase, because it built its
 ## What remains
 
 - An edit or a copy needs 7 members of the file's data groups. With exactly 6 it fails, although it could rewrite the file in the allocation's own group.
-- A process's first small save goes to the own group, because only a result tells it about the shortage. Relocation moves it later.
+- A process's first small save goes to the own group unless a read has told it about the shortage. Relocation moves it later.
 - A reader with an outdated answer asks for the copy of each stripe again, which costs it two rounds.
 - Content that only snapshots use never moves. One member relocates for an allocation, at most 256 blobs and 256 MiB at a time.
 - A record of 40 bytes stays for each reserved range, so for each writer, data group and 30 s.

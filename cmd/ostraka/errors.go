@@ -74,7 +74,7 @@ var errorClasses = []struct {
 	{client.ErrPermission, exitFailure, "Check the access key in the configuration file. An admin sees its grants with 'ostraka key list'."},
 	{client.ErrQuotaExceeded, exitFailure, "Delete files, or have an admin raise --quota or --total-quota with 'ostraka allocation set'."},
 	{client.ErrNoSpace, exitFailure, "Delete files, or add nodes."},
-	{client.ErrTooManyFiles, exitFailure, "Nothing was changed. Repeat the command for each subdirectory."},
+	{client.ErrTooManyFiles, exitFailure, "Nothing was changed. Repeat the command for each subdirectory, or mv or restore with --no-atomic."},
 	{client.ErrSizeMismatch, exitFailure, "The file changed during the upload, and was not stored."},
 	{syscall.ENOSPC, exitFailure, "Free space on the local disk. A working copy keeps replaced files in .ostraka/trash."},
 	{client.ErrInvalid, exitUsage, ""},

@@ -4,65 +4,49 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/filesync/storedtree"
+	"github.com/picoleta/ostraka/internal/posixattr"
 )
 
 func newLogCommand() *cobra.Command {
 	var limit uint
+	var options client.LogPathsOptions
 	var selector versionSelector
 	command := &cobra.Command{
 		Use:   "log ALLOCATION[/PATH]",
 		Short: "Show the hash-linked history, newest first",
 		Long: `Show the hash-linked history, newest first. A change that was undone appears as a "rollback" record.
-With a PATH, only the changes that may affect that file or directory are shown, without its locks.`,
+With a PATH, only the changes that may affect that file or directory are shown, without its locks.
+Before the allocation's newest 10,000 changes, only the versions that changed one of its files are read, unless --full is set.`,
 		ValidArgsFunction: completeArguments(completeRemote),
 		Args:              cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return selector.useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
 				records := allocation.Log(command.Context())
 				if path != "" {
-					records = filterRecords(records, path)
+					records = allocation.LogPaths(command.Context(), listStoredForms(path), options)
 				}
 				return printSequence(command, limitSequence(records, limit), writeLogRecord)
 			})
 		},
 	}
 	command.Flags().UintVarP(&limit, "limit", "n", 0, "show only the newest `N` versions")
+	command.Flags().BoolVar(&options.Full, "full", false, "with a PATH, read the whole history for older refused writes and rollbacks")
 	selector.addFlags(command, "at", "start at")
 	return command
 }
 
-// filterRecords keeps the changes that may affect the file or directory path. That includes each rollback, which names no paths.
-func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter.Seq2[client.LogRecord, error] {
-	return func(yield func(client.LogRecord, error) bool) {
-		for record, err := range records {
-			for index := range record.Operations {
-				operation := &record.Operations[index]
-				operation.Changes = slices.DeleteFunc(operation.Changes, func(change client.LogChange) bool { return !affectsPath(change, path) })
-			}
-			record.Operations = slices.DeleteFunc(record.Operations, func(operation client.LogOperation) bool { return len(operation.Changes) == 0 })
-			if (err != nil || len(record.Operations)+len(record.RolledBack) > 0) && !yield(record, err) {
-				return
-			}
-		}
+// listStoredForms returns the paths that the file, link or directory path may have.
+func listStoredForms(path string) []string {
+	if storedtree.IsDirectoryPath(path) {
+		return []string{path}
 	}
-}
-
-func affectsPath(change client.LogChange, path string) bool {
-	if change.Kind == "set-lock" {
-		return false // The renewals of a lock would outnumber the saves.
-	}
-	prefix := storedtree.MakePrefix(path)
-	matches := func(changed string) bool {
-		return isWithinPath(changed, path) || (isPrefixChange(change) && strings.HasPrefix(prefix, changed))
-	}
-	return matches(change.Path) || (strings.HasPrefix(change.Kind, "rename") && matches(change.Source))
+	return []string{path, path + posixattr.LinkSuffix, storedtree.MakePrefix(path)}
 }
 
 func isPrefixChange(change client.LogChange) bool { return strings.HasSuffix(change.Kind, "-prefix") }

@@ -13,12 +13,12 @@ import (
 )
 
 func newMoveCommand() *cobra.Command {
-	var ifAbsent bool
+	var ifAbsent, isInSteps bool
 	command := &cobra.Command{
 		Use:   "mv SOURCE TARGET",
 		Short: "Rename a file or a directory atomically, within one allocation",
 		Long: `Rename a file or a directory as one version. A TARGET that is an allocation or ends with a slash gets the name of SOURCE appended.
-Files at the new paths are replaced, unless --if-absent is set.`,
+Files at the new paths are replaced, unless --if-absent is set. With --no-atomic, a directory of any size is renamed as several versions.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeRemote, completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -31,9 +31,9 @@ Files at the new paths are replaced, unless --if-absent is set.`,
 			}
 			return writeRemote(command, arguments[0], func(allocation *client.Allocation, source string) error {
 				target = storedtree.ResolveTarget(source, target)
-				result, err := renamePath(command.Context(), allocation, source, target, ifAbsent)
+				result, err := renamePath(command.Context(), allocation, source, target, ifAbsent, isInSteps)
 				if err != nil {
-					return err
+					return explainSteps(result, err)
 				}
 				return printWriteResult(command, result, func(output io.Writer) {
 					fmt.Fprintf(output, "renamed %s to %s: version %d\n",
@@ -43,10 +43,26 @@ Files at the new paths are replaced, unless --if-absent is set.`,
 		},
 	}
 	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "rename only if TARGET does not exist")
+	command.Flags().BoolVar(&isInSteps, noAtomicFlag, false, noAtomicUsage)
 	return command
 }
 
-func renamePath(ctx context.Context, allocation *client.Allocation, source, target string, ifAbsent bool) (client.ChangeResult, error) {
+const (
+	noAtomicFlag  = "no-atomic"
+	noAtomicUsage = "change a directory of any size as several versions, which delay no other request; repeat the command if it stops"
+)
+
+// explainSteps adds the files that were changed before err.
+func explainSteps(result client.ChangeResult, err error) error {
+	if result.FileCount == 0 {
+		return err
+	}
+	return fmt.Errorf("changed %d files, then stopped: %w", result.FileCount, err)
+}
+
+func renamePath(
+	ctx context.Context, allocation *client.Allocation, source, target string, ifAbsent, isInSteps bool,
+) (client.ChangeResult, error) {
 	isFile, err := storedtree.HasFile(ctx, allocation, source)
 	if err != nil {
 		return client.ChangeResult{}, err
@@ -69,7 +85,10 @@ func renamePath(ctx context.Context, allocation *client.Allocation, source, targ
 			return client.ChangeResult{}, err
 		}
 		version, err := allocation.Rename(ctx, source, target, client.RenameOptions{Target: client.Condition{IfAbsent: ifAbsent}})
-		return client.ChangeResult{Version: version, FileCount: 1}, err
+		if err != nil {
+			return client.ChangeResult{}, err
+		}
+		return client.ChangeResult{Version: version, FileCount: 1}, nil
 	}
 	if isDirectory, err := storedtree.HasDirectory(ctx, allocation, source); err != nil {
 		return client.ChangeResult{}, err
@@ -84,6 +103,9 @@ func renamePath(ctx context.Context, allocation *client.Allocation, source, targ
 	if err := checkTarget(); err != nil {
 		return client.ChangeResult{}, err
 	}
-	return allocation.RenamePrefix(ctx, storedtree.MakePrefix(source), storedtree.MakePrefix(target),
-		client.RenamePrefixOptions{IfAbsent: ifAbsent})
+	rename := allocation.RenamePrefix
+	if isInSteps {
+		rename = allocation.RenamePrefixInSteps
+	}
+	return rename(ctx, storedtree.MakePrefix(source), storedtree.MakePrefix(target), client.RenamePrefixOptions{IfAbsent: ifAbsent})
 }

@@ -19,10 +19,10 @@ import (
 
 // restoreRequest is one run of restore.
 type restoreRequest struct {
-	allocation         *client.Allocation
-	path               string
-	version            uint64
-	isForced, isDryRun bool
+	allocation                    *client.Allocation
+	path                          string
+	version                       uint64
+	isForced, isDryRun, isInSteps bool
 	// isFile and hasExisted describe path at version, or else now.
 	isFile, hasExisted bool
 	// hasDeletedDirectory means that a directory had the name of the file at version, and is absent now. rm -r deletes both.
@@ -60,6 +60,7 @@ The history is kept, so another restore undoes this one.`,
 	selector.addFlags(command, "to", "restore")
 	command.Flags().BoolVar(&r.isForced, forceFlag, false, "permit a version from before the creation of REMOTE, which deletes it")
 	command.Flags().BoolVar(&r.isDryRun, dryRunFlag, false, "list the changes and make none")
+	command.Flags().BoolVar(&r.isInSteps, noAtomicFlag, false, noAtomicUsage)
 	command.MarkFlagsOneRequired("to-version", "to-time", "to-snapshot")
 	return command
 }
@@ -93,7 +94,7 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 	}
 	result, err := r.commitRestore(ctx)
 	if err != nil {
-		return err
+		return explainSteps(result, err)
 	}
 	return printWriteResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "restored %s to version %d: %d files changed, version %d\n", remote, r.version, result.FileCount, result.Version)
@@ -102,15 +103,16 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 
 func (r *restoreRequest) commitRestore(ctx context.Context) (directory client.ChangeResult, err error) {
 	if !r.isFile || r.hasDeletedDirectory {
-		directory, err = r.allocation.RestorePrefix(ctx, storedtree.MakePrefix(r.path), r.version)
+		restore := r.allocation.RestorePrefix
+		if r.isInSteps {
+			restore = r.allocation.RestorePrefixInSteps
+		}
+		directory, err = restore(ctx, storedtree.MakePrefix(r.path), r.version)
 	}
 	if !r.isFile || err != nil {
 		return directory, err
 	}
 	result, err := r.allocation.Restore(ctx, r.path, r.version)
-	if err != nil && directory.FileCount > 0 {
-		err = fmt.Errorf("restored %d files, then stopped: %w", directory.FileCount, err)
-	}
 	result.FileCount += directory.FileCount
 	return result, err
 }
@@ -243,7 +245,7 @@ func (r *restoreRequest) checkChanges(ctx context.Context, changeCount int) erro
 		return err
 	case summary.Settings.ReadOnly:
 		return fmt.Errorf("restore %s: %w", remote, client.ErrReadOnly)
-	case changeCount > client.MaxChangedFiles:
+	case changeCount > client.MaxChangedFiles && !r.isInSteps:
 		return fmt.Errorf("restore %s: %d files would change: %w", remote, changeCount, client.ErrTooManyFiles)
 	default:
 		return nil

@@ -66,7 +66,18 @@ func removeTree(ctx context.Context, allocation *client.Allocation, path string)
 	if err != nil {
 		return client.ChangeResult{}, err
 	}
-	return deleteTree(ctx, allocation, path, isFile)
+	return deleteTree(ctx, countingDeleter{allocation}, path, isFile)
+}
+
+// countingDeleter spares the allocation an atomic deletion that would stall it, and then be refused.
+type countingDeleter struct{ *client.Allocation }
+
+// DeletePrefix implements treeDeleter.
+func (d countingDeleter) DeletePrefix(ctx context.Context, prefix string) (client.ChangeResult, error) {
+	if usage, err := d.GetDirectoryUsage(ctx, prefix); err == nil && usage.FileCount > client.MaxChangedFiles {
+		return client.ChangeResult{}, client.ErrTooManyFiles
+	}
+	return d.Allocation.DeletePrefix(ctx, prefix)
 }
 
 // treeDeleter is the part of client.Allocation that deleteTree uses.

@@ -2,12 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -61,43 +60,21 @@ func formatSize(byteCount int64) string {
 	return humanize.IBytes(uint64(byteCount))
 }
 
-// pathUsage sums the files at or below a path.
-type pathUsage struct {
-	Path      string `json:"path"`
-	FileCount int64  `json:"files"`
-	ByteCount int64  `json:"bytes"`
-	// Directories has the immediate subdirectories, the largest first.
-	Directories []*pathUsage `json:"directories,omitempty"`
-}
-
-func (u *pathUsage) addFile(info *client.FileInfo) {
-	if !storedtree.IsDirectoryMarker(info) {
-		u.FileCount++
-		u.ByteCount += info.Size
+// sumUsage covers the file at path and the files below it. S3 allows both to exist at once.
+func sumUsage(ctx context.Context, allocation *client.Allocation, path string) (total client.DirectoryUsage, err error) {
+	// The first entry is the file if there is one, and an error if the path is absent.
+	var first client.Entry
+	for first, err = range storedtree.ListPath(ctx, allocation, path, "/") {
+		break
 	}
-}
-
-// sumUsage takes the recursive listing of path, in which the files of each directory are adjacent.
-func sumUsage(entries iter.Seq2[client.Entry, error], path string) (*pathUsage, error) {
-	total, prefix, directory := &pathUsage{Path: path}, storedtree.MakePrefix(path), &pathUsage{}
-	for entry, err := range entries {
-		if err != nil {
-			return nil, err
-		}
-		total.addFile(&entry.FileInfo)
-		relativePath, isBelow := strings.CutPrefix(entry.Path, prefix)
-		name, _, isInDirectory := strings.Cut(relativePath, "/")
-		if !isBelow || !isInDirectory {
-			continue
-		}
-		if directoryPath := prefix + name + "/"; directory.Path != directoryPath {
-			directory = &pathUsage{Path: directoryPath}
-			total.Directories = append(total.Directories, directory)
-		}
-		directory.addFile(&entry.FileInfo)
+	if err == nil {
+		total, err = allocation.GetDirectoryUsage(ctx, storedtree.MakePrefix(path))
 	}
-	slices.SortStableFunc(total.Directories, func(a, b *pathUsage) int { return cmp.Compare(b.ByteCount, a.ByteCount) })
-	return total, nil
+	if total.Path = path; first.Path == path && !storedtree.IsDirectoryPath(path) {
+		total.FileCount, total.ByteCount = total.FileCount+1, total.ByteCount+first.Size
+	}
+	slices.SortStableFunc(total.Directories, func(a, b client.DirectoryUsage) int { return cmp.Compare(b.ByteCount, a.ByteCount) })
+	return total, err
 }
 
 func newDiskUsageCommand() *cobra.Command {
@@ -109,7 +86,7 @@ func newDiskUsageCommand() *cobra.Command {
 		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return selector.useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
-				total, err := sumUsage(storedtree.ListPath(command.Context(), allocation, path, ""), path)
+				total, err := sumUsage(command.Context(), allocation, path)
 				if err != nil {
 					return err
 				}

@@ -67,6 +67,7 @@ func (c Call) readObservedBase(
 			return ErrAllocationNotFound
 		}
 		c.engine.locations.SetLocations(id, read.Answer.Locations)
+		c.engine.locations.SetShortOfSpace(id, read.Answer.IsShortOfSpace)
 		base = BaseVersion{startedAt: startedAt, allocation: id, found: read.Base, locations: read.Answer.Locations}
 		base.hasFile = read.Answer.File != nil
 		base.hasNewerFile = base.hasFile && read.Answer.File.Version > read.Base.Version

@@ -44,7 +44,8 @@ func (c Call) Read(ctx context.Context, access api.Access, options coordinator.R
 
 // ReadAllocation is Read for a resolved ID. It checks no grant.
 func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (ReadResult, error) {
-	if query := &options.Query; c.version != nil && (query.Kind == history.QueryFile || query.Kind == history.QueryList) {
+	if query := &options.Query; c.version != nil &&
+		(query.Kind == history.QueryFile || query.Kind == history.QueryList || query.Kind == history.QueryUsage) {
 		query.AtVersion, query.Version = true, *c.version
 	}
 	endStep, err := c.waitForAdmission(ctx, id)
@@ -79,6 +80,7 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	}
 	if options.Query.WithLocations {
 		c.engine.locations.SetLocations(id, read.Answer.Locations)
+		c.engine.locations.SetShortOfSpace(id, read.Answer.IsShortOfSpace)
 	}
 	if read.Answer.Deleted {
 		return ReadResult{}, ErrAllocationNotFound

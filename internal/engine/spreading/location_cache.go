@@ -39,13 +39,13 @@ func (c *LocationCache) SetLocations(owner cluster.AllocationID, locations []his
 	}
 }
 
-// IsShortOfSpace returns history.Result.IsShortOfSpace of the owner's last write.
+// IsShortOfSpace returns history.Result.IsShortOfSpace of the owner's last write, or read of its locations.
 func (c *LocationCache) IsShortOfSpace(owner cluster.AllocationID) bool {
 	_, isShort := c.shortOwners.Load(owner)
 	return isShort
 }
 
-// SetShortOfSpace records the result of a write.
+// SetShortOfSpace records the result of a write or a read.
 func (c *LocationCache) SetShortOfSpace(owner cluster.AllocationID, isShort bool) {
 	switch {
 	case isShort == c.IsShortOfSpace(owner):

@@ -93,10 +93,10 @@ type Collector struct {
 	uptimeOffset time.Duration
 	isReporting  atomic.Bool
 
-	prunes, uploads, stagings, deletions, discards *scheduler.Queue[cluster.AllocationID]
-	releases, ownerChecks, usageCounts, plans      *scheduler.Queue[cluster.AllocationID]
-	maintenances, finalDeletions, relocations      *scheduler.Queue[cluster.AllocationID]
-	flushes                                        *scheduler.Queue[struct{}]
+	prunes, uploads, stagings, deletions, discards      *scheduler.Queue[cluster.AllocationID]
+	releases, ownerChecks, usageCounts, plans           *scheduler.Queue[cluster.AllocationID]
+	maintenances, finalDeletions, relocations, summings *scheduler.Queue[cluster.AllocationID]
+	flushes                                             *scheduler.Queue[struct{}]
 	// discardPasses maps an allocation to its unfinished discardPass.
 	discardPasses sync.Map
 
@@ -137,6 +137,7 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 	c.ownerChecks = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runOwnerCheck)
 	c.plans = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runPlan)
 	c.relocations = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runRelocation)
+	c.summings = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runSumming)
 	c.usageCounts = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runUsageCount)
 	c.maintenances = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runMaintenance)
 	c.discards = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDiscard)
@@ -179,6 +180,7 @@ func (c *Collector) ObserveReplica(allocation cluster.AllocationID, header *repl
 	}
 	c.observeSpreading(allocation, state, turn)
 	c.observePlacement(allocation, state, turn)
+	c.observeSums(allocation, state, turn)
 	if state.Snapshots.MaintenanceTime != 0 {
 		c.scheduleMaintenance(allocation, c.getMaintenanceDelay(state, 0))
 	}

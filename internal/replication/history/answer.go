@@ -34,6 +34,7 @@ func AnswerQueryWithCache(reader kv.Reader, allocation cluster.AllocationID, sta
 	}
 	q := queryContext{reader: reader, keys: keyBuilder{allocation}, state: state, query: query, answer: answer, logCache: logCache}
 	answer.Locations = q.listOpenLocations()
+	answer.IsShortOfSpace = len(answer.Locations) > 0 && state.Relocation.IsShortOfSpace
 	switch query.Kind {
 	case QueryFile:
 		answer.Status = q.readFile()
@@ -60,6 +61,12 @@ func AnswerQueryWithCache(reader kv.Reader, allocation cluster.AllocationID, sta
 		answer.Status = q.listParts()
 	case QueryCopy:
 		answer.Status = q.readCopy()
+	case QueryUsage:
+		answer.Status = q.sumFiles()
+	case QueryDiff:
+		answer.Status = q.listDifferences()
+	case QueryPathVersions:
+		q.listPathVersions()
 	}
 	q.resolveAnswer()
 	return answer

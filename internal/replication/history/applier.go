@@ -27,6 +27,10 @@ type applier struct {
 	lastWriters map[string]int
 	// successors caches the renames of the batches that a prune passes. It is nil until its first use.
 	successors *successorFinder
+	// spanHints belongs to the Machine.
+	spanHints *spanHints
+	// mustSumFiles is set by a ChangeSumFiles.
+	mustSumFiles bool
 	revertible
 	// record and digestBuffer are here to save their allocations.
 	record       Record
@@ -258,6 +262,7 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeRelocateBlob:  (*applier).applyRelocateBlob,
 	ChangeReserveCopies: (*applier).applyReserveRange,
 	ChangeSetShortage:   (*applier).applySetShortage,
+	ChangeSumFiles:      (*applier).applySumFiles,
 }
 
 func (a *applier) applyChange(change *Change) Status {

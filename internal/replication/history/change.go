@@ -99,6 +99,8 @@ const (
 	ChangeReserveCopies
 	// ChangeSetShortage stores IsShortOfSpace.
 	ChangeSetShortage
+	// ChangeSumFiles gives the next files their spans, until State.NeedsSums is false.
+	ChangeSumFiles
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
@@ -183,6 +185,7 @@ var changeKinds = [...]struct {
 	ChangeRelocateBlob:  {name: "relocate-blob", fields: fieldSource | fieldBlob | fieldContent, minFormat: 5},
 	ChangeReserveCopies: {name: "reserve-copies", fields: fieldSpread, minFormat: 5},
 	ChangeSetShortage:   {name: "set-shortage", minFormat: 5},
+	ChangeSumFiles:      {name: "sum-files", minFormat: 5},
 }
 
 func (k ChangeKind) isValid() bool { return int(k) < len(changeKinds) && changeKinds[k].name != "" }

@@ -30,6 +30,7 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 		checkSnapshotCounts(reader, keys, &state.Snapshots),
 		checkRenameCounts(reader, keys, &state.Renames),
 		checkSpreadCounts(reader, keys, &state.Spread),
+		checkSpanCount(reader, keys, &state.Spans),
 		checkCopyCounts(reader, keys, state.Relocation.CopyCount),
 		checkCount("uploads", countKeys(reader, keys.makeUploadPrefix("")), state.UploadCount),
 		checkCount("bytes of parts", references.partBytes, state.UploadBytes),

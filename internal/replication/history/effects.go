@@ -35,7 +35,7 @@ func (e *Effects) Affects(query *Query) bool {
 	if e.State.Deleted {
 		return !e.parentDeleted
 	}
-	if query.AtVersion && (query.Kind == QueryFile || query.Kind == QueryList) {
+	if query.AtVersion && (query.Kind == QueryFile || query.Kind == QueryList || query.Kind == QueryUsage) {
 		if query.Version < e.parentHorizon {
 			changesKeptFile := query.Kind == QueryFile && e.hasPrefix(e.keys.makeKeptPathPrefix(query.Path))
 			return changesKeptFile || e.hasPrefix(e.keys.makePinPrefix(query.Version))
@@ -45,7 +45,7 @@ func (e *Effects) Affects(query *Query) bool {
 	switch query.Kind {
 	case QueryFile:
 		return e.hasKey(e.keys.makeFileKey(query.Path)) || e.affectsFallbacks(query)
-	case QueryList:
+	case QueryList, QueryUsage:
 		return e.hasPrefix(e.keys.makeFileKey(query.Path))
 	case QueryCopy:
 		return e.State.Relocation.LastVersion == e.State.Head.Version
@@ -75,6 +75,7 @@ func (a *applier) buildEffects(batch *SealedBatch) *Effects {
 	record := &a.record
 	record.Encoded, record.Time = batch.Encoded, a.state.Time
 	a.indexSupersededPaths(record)
+	a.updateSpans()
 
 	effects.State, effects.Outcome.Results = a.state, a.results
 	effects.State.Head = Head{Version: a.version, Hash: batch.Hash}

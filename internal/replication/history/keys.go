@@ -27,6 +27,7 @@ import (
 //	SpaceOld      tagDeparture, escaped path, position      the target of a rename from that path
 //	SpaceOld      tagArrival, escaped path, position        one byte: a departure has that target
 //	SpaceOld      tagTrimQueue, path                        one byte: departures from that path may be unneeded
+//	SpaceOld      tagSpan, 0 and the end, or 1 for the last span
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
@@ -56,6 +57,8 @@ const (
 	tagArrival   = 'a'
 	tagDeparture = 'm'
 	tagTrimQueue = 'q'
+
+	tagSpan = 'S'
 )
 
 // A path that other fields follow is escaped and terminated, which preserves

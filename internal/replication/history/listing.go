@@ -91,9 +91,9 @@ func (q *Query) findCommonPrefix(path string) (string, bool) {
 }
 
 // ScansOldFiles reports whether the query lists a version whose files differ from the current ones. Its cost then has no bound
-// without IsScanBounded.
+// without IsScanBounded. The queries that set Answer.Scan may take as long, so they count too.
 func (q *Query) ScansOldFiles(state *State) bool {
-	return (q.Kind == QueryList || q.FallbackSuffix != "") && q.AtVersion && q.Version < state.LastChangeVersion
+	return q.Kind.setsScan() || ((q.Kind == QueryList || q.FallbackSuffix != "") && q.AtVersion && q.Version < state.LastChangeVersion)
 }
 
 func (q *queryContext) listFiles() Status {

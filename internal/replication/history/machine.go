@@ -10,6 +10,7 @@ import (
 type Machine struct {
 	allocation cluster.AllocationID
 	operations operationCache
+	spanHints  spanHints
 }
 
 // NewMachine returns a machine with empty caches.
@@ -18,6 +19,7 @@ func NewMachine(allocation cluster.AllocationID) *Machine { return &Machine{allo
 // Apply evaluates batch, which must be the child of parent. reader shows the parent's keys, and is not modified.
 func (m *Machine) Apply(reader kv.Reader, parent State, batch *SealedBatch) *Effects {
 	a := newApplier(reader, m.allocation, parent, batch)
+	a.spanHints = &m.spanHints
 	firstIndexes := indexOperations(batch.Operations)
 	m.operations.findDuplicates(reader, m.allocation, &parent, batch.Operations, firstIndexes, a.results)
 

@@ -12,6 +12,8 @@ type pathWrite struct {
 	replacesFile bool
 	// pruneWork estimates the cost of pruning the superseded file. It is 0 if the write stored none.
 	pruneWork int
+	// difference is what the write adds to the sums of its span.
+	difference FileSums
 }
 
 func (a *applier) getFile(path string) *File { return decodeFile(a.getValue(a.keys.makeFileKey(path))) }
@@ -39,6 +41,8 @@ func (a *applier) replaceFile(path string, current, next *File) Status {
 	if current != nil {
 		write.pruneWork = a.supersedeFile(path, current)
 	}
+	write.difference.addFile(path, current, -1)
+	write.difference.addFile(path, next, 1)
 	a.lastWriters[path], a.pathWrites = a.operationIndex, append(a.pathWrites, write)
 	a.state.LastChangeVersion = a.version
 

@@ -35,8 +35,20 @@ const (
 	QuerySnapshots
 )
 
-// QueryCopy sets File to one extent, of the copy that now has the content of the relocated Blob, or StatusNotFound.
-const QueryCopy QueryKind = 90
+// The kinds that need cluster version 5. All but the first set Scan, and continue at its Position.
+const (
+	// QueryCopy sets File to one extent, of the copy that now has the content of the relocated Blob, or StatusNotFound.
+	QueryCopy QueryKind = 90 + iota
+	// QueryUsage sums the files whose paths start with Path for each subdirectory, by Limit, optionally AtVersion.
+	QueryUsage
+	// QueryDiff lists up to Limit paths that start with Path, and differ between Version and ToVersion. That may be CurrentVersion.
+	QueryDiff
+	// QueryPathVersions finds the versions in the log that changed the file at Path, or any below a Path that ends with a slash.
+	// Limit counts stored files.
+	QueryPathVersions
+)
+
+func (k QueryKind) setsScan() bool { return k >= QueryUsage && k <= QueryPathVersions }
 
 // Query is a read of the replicated state.
 type Query struct {
@@ -44,8 +56,8 @@ type Query struct {
 	// Path is a path or a prefix.
 	Path string
 	// AtVersion selects Version instead of the current version.
-	AtVersion bool
-	Version   uint64
+	AtVersion          bool
+	Version, ToVersion uint64
 	// HasRange reduces File.Extents to those of Length bytes from Offset, unless the file is one inline blob.
 	// Otherwise each read of a small range would transfer up to MaxExtents from every member.
 	HasRange       bool
@@ -113,6 +125,7 @@ func (q *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &q.AfterPart)
 	if c.HasVersion(5) {
 		q.Blob.Code(c)
+		codec.Uint(c, &q.ToVersion)
 	}
 	if q.Kind == QueryLocks {
 		codec.Uint(c, &q.FirstFileID)
@@ -122,7 +135,7 @@ func (q *Query) Code(c *codec.Codec) {
 
 // Validate checks the kind, the range and the lengths.
 func (q *Query) Validate() error {
-	if (q.Kind < QueryFile || q.Kind > QuerySnapshots) && q.Kind != QueryCopy {
+	if (q.Kind < QueryFile || q.Kind > QuerySnapshots) && q.Kind != QueryCopy && !q.Kind.setsScan() {
 		return fmt.Errorf("unknown query kind %d", q.Kind)
 	}
 	if q.FirstFileID > q.LastFileID {
@@ -131,11 +144,15 @@ func (q *Query) Validate() error {
 	if q.Offset < 0 || q.Length < 0 {
 		return fmt.Errorf("range has offset %d and length %d", q.Offset, q.Length)
 	}
+	maxStartLength := MaxPathLength
+	if q.Kind == QueryPathVersions {
+		maxStartLength *= 3 // Its position is a key with an escaped path.
+	}
 	return cmp.Or(
 		validatePath(q.Path, q.Kind != QueryFile && q.Kind != QueryParts),
 		checkLimit("suffix length", len(q.FallbackSuffix), MaxPathLength),
 		checkLimit("delimiter length", len(q.Delimiter), MaxPathLength),
-		checkLimit("start path length", len(q.StartAfter), MaxPathLength),
+		checkLimit("start path length", len(q.StartAfter), maxStartLength),
 		checkLimit("scan position length", len(q.ScanPosition), MaxPathLength),
 	)
 }
@@ -220,6 +237,8 @@ type Answer struct {
 	Deleted bool
 	// Truncated means that more entries follow, or with Query.IsScanBounded that they may. The page is then never empty.
 	Truncated bool
+	// IsShortOfSpace is Result.IsShortOfSpace, if there are Locations.
+	IsShortOfSpace bool
 	// ScanPosition, unless empty, means that the search has not ended, and that Entries is incomplete.
 	ScanPosition string
 
@@ -234,10 +253,17 @@ type Answer struct {
 	Locks        []Lock
 	Snapshots    []Snapshot
 	Locations    []Location
+	Scan         *Scan
 }
 
 // Code implements codec.Value.
 func (a *Answer) Code(c *codec.Codec) {
+	fields := c.BeginTagged()
+	if c.HasVersion(5) {
+		fields.CodeFlag(90, &a.IsShortOfSpace)
+		fields.CodeField(91, a.Scan != nil, func() { codec.Optional(c, &a.Scan, (*Scan).Code) })
+	}
+	fields.End()
 	codec.Uint(c, &a.Status)
 	codec.Uint(c, &a.Version)
 	codeFlags(c, &a.Deleted, &a.Truncated)

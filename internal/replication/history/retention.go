@@ -20,7 +20,7 @@ func (o *Operation) MayUseWholeReserve() bool {
 		case ChangeAbortUpload, ChangeAbortBlob, ChangeSettings, ChangePrune, ChangeDeleteAllocation:
 		case ChangeDeleteSnapshot, ChangeMaintainSnapshots:
 		case ChangeCorrectUsage, ChangeAddLocation, ChangeSealRange, ChangeFinishRelease, ChangeDeleteBlobs, ChangeCloseRange:
-		case ChangeRelocateBlob, ChangeReserveCopies, ChangeSetShortage:
+		case ChangeRelocateBlob, ChangeReserveCopies, ChangeSetShortage, ChangeSumFiles:
 		default:
 			return false
 		}

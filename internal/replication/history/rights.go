@@ -18,8 +18,9 @@ func (r Rights) MayWronglyDeny(query *Query) bool {
 	if !r.MayLackHistory || r.OldestVersion == 0 {
 		return false
 	}
-	readsFiles := query.Kind == QueryFile || query.Kind == QueryList
-	return query.Kind == QueryVersionAtTime || (readsFiles && query.AtVersion && query.Version < r.OldestVersion)
+	readsFiles := query.Kind == QueryFile || query.Kind == QueryList || query.Kind == QueryUsage
+	return query.Kind == QueryVersionAtTime || (query.Kind == QueryDiff && min(query.Version, query.ToVersion) < r.OldestVersion) ||
+		(readsFiles && query.AtVersion && query.Version < r.OldestVersion)
 }
 
 // Permits reports whether the sender, which has a write grant, may submit operation.

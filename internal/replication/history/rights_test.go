@@ -32,6 +32,7 @@ func TestEachKindOfChangeIsPermittedOrReservedForAdmins(t *testing.T) {
 	adminKinds := []ChangeKind{
 		ChangeSettings, ChangePrune, ChangeDeleteAllocation, ChangeCorrectUsage, ChangeAddLocation, ChangeFinishRelease, ChangeSetOwner,
 		ChangeDeleteBlobs, ChangeCloseRange, ChangeMaintainSnapshots, ChangeRelocateBlob, ChangeReserveCopies, ChangeSetShortage,
+		ChangeSumFiles,
 	}
 	user := Rights{IsUser: true, Author: "key"}
 	for kind := range ChangeKind(len(changeKinds) + 1) {

@@ -110,6 +110,7 @@ type State struct {
 	Snapshots                SnapshotState
 	Renames                  RenameLogState
 	Relocation               RelocationState
+	Spans                    SpanState
 	// IsRecounted is set by the second correction of Usage.
 	IsRecounted bool
 	// ExtentListBytes is the space of the long extent lists of earlier versions, as bytes of content. An answer adds it to Usage.
@@ -140,6 +141,7 @@ func (s *State) Code(c *codec.Codec) {
 	if c.HasVersion(5) {
 		fields.CodeField(90, s.Renames != RenameLogState{}, func() { s.Renames.Code(c) })
 		fields.CodeField(91, s.Relocation != RelocationState{}, func() { s.Relocation.Code(c) })
+		fields.CodeField(92, s.Spans != SpanState{}, func() { s.Spans.Code(c) })
 	}
 	fields.End()
 	codec.Int(c, &s.Time)
