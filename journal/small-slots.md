@@ -32,4 +32,4 @@ Limits of 2%, 3% and 4% gave the same busiest target, 1.16 to 1.23 TB, with 20.1
 
 - **This helps only allocations that spread,** which [large ones now do by default](relocation.md). A large slot of a data group stays so.
 - The largest remaining slots are presumably those of groups with several allocations at the threshold of `auto`, which is 2% of a member. A lower threshold was not tried.
-- A replacement that fits nowhere still goes to a node, and overfills it. Leaving the slot vacant would need a rule for when a group may wait.
+- A replacement that fits nowhere waits while its group has 9 complete members, because the node that it fills would refuse the saves of about 24 groups, and the slot would stay incomplete anyway. After a second failure it still overfills a node, since each rebuilt file then counts.

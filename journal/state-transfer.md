@@ -93,5 +93,5 @@ The next attempt should sample the sources' shares, and leave a throttled source
 
 - The sweep of a member that has its fragments is quadratic above 4 million files: 5 scans of the references at 20 million, and 250 at a billion. Prunes keep a straggler's batches, so only a diverged or full member needs it.
 - The check of the counts does not continue after a restart, and takes about 20 minutes for a billion files.
-- Erasing a replica, or an earlier slot's fragments, still runs under its lock, in bounded memory.
+- A replica, or an earlier slot's fragments, is erased in steps of 4,096 keys. A state between two steps is one that a crash could leave before. A change of the slot still deletes the records of missing fragments under the lock.
 - The memory of each installation is bounded, but a node may run 32.

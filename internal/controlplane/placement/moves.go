@@ -45,8 +45,11 @@ func (p *Planner) planMove(id cluster.GroupID, slot cluster.Slot, maxDomainCount
 
 // PlanReplacement chooses a node for the slot of a failed member, and counts the slot for it.
 // It prefers the node with the least to receive, because the busiest one decides when redundancy is restored.
+// A slot that fits nowhere waits while the group lacks no other member, because a node that it fills refuses the saves of all its groups.
 func (p *Planner) PlanReplacement(id cluster.GroupID, slot cluster.Slot) (cluster.NodeID, bool) {
-	return p.selectTarget(p.groups[id], slot, func(*node) bool { return true }, func(n *node) float64 {
+	g := p.groups[id]
+	mayWait := g.byteCount > 0 && g.hasOnlyVacancy(slot)
+	return p.selectTarget(g, slot, func(n *node) bool { return !mayWait || n.getFill(g.size) < 1 }, func(n *node) float64 {
 		return p.countLoadUnits(n.getIncomingSize())
 	})
 }
@@ -72,6 +75,16 @@ func (p *Planner) selectTarget(g *group, slot cluster.Slot, isTarget func(*node)
 	})
 	g.moveSlot(slot, target)
 	return target.ID, true
+}
+
+// hasOnlyVacancy reports whether all members but that of vacant are available, and none has yet to receive its slot.
+func (g *group) hasOnlyVacancy(vacant cluster.Slot) bool {
+	for slot, member := range g.members {
+		if cluster.Slot(slot) != vacant && (!member.isAvailable() || slices.Contains(member.incomingGroups, g)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (g *group) isSettled() bool {

@@ -122,3 +122,14 @@ func TestReplacementKeepsDomainsDistinctAndSkipsIneligibleNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacementThatFitsNowhereWaitsForASecondFailure(t *testing.T) {
+	c := newMovingCluster(t, 30, 15, 4000)
+	id := slices.Min(slices.Collect(maps.Keys(c.groups)))
+	c.usage = &Usage{SlotBytes: map[cluster.GroupID]int64{id: c.nodes[0].CapacityBytes}}
+	for slot, isExpected := range []bool{false, true} {
+		c.nodes[c.groups[id].Members[slot].Node-1].Up = false
+		_, isFound := c.newPlanner().PlanReplacement(id, 0)
+		require.Equal(t, isExpected, isFound)
+	}
+}

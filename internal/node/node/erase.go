@@ -14,9 +14,9 @@ func (n *Node) HasLeft(id cluster.GroupID) bool {
 	return group == nil || !slices.Contains(group.GetNodes(), n.id)
 }
 
-// EraseReplica deletes a replica of a group that the node has left, and otherwise does nothing.
-// It reports false if reads are still parked on the replica, and the caller should try again.
-func (n *Node) EraseReplica(allocation cluster.AllocationID, slot cluster.Slot) bool {
+// EraseReplica deletes the next keys of a replica of a group that the node has left, and otherwise does nothing.
+// It reports false if keys remain or reads are still parked on the replica, and the caller should call it again.
+func (n *Node) EraseReplica(allocation cluster.AllocationID, slot cluster.Slot) (isErased bool) {
 	entry := n.cache.lockEntry(allocation)
 	defer entry.mutex.Unlock()
 	// The map is read under the lock, so a replica that a new membership has used is never erased.
@@ -30,9 +30,9 @@ func (n *Node) EraseReplica(allocation cluster.AllocationID, slot cluster.Slot) 
 		if entry.replica == nil {
 			entry.replica = replica.LoadReplica(n.store, allocation, replica.Membership{Slot: slot})
 		}
-		entry.replica.Erase()
+		isErased = entry.replica.AdvanceErasure()
 	})
 	entry.group, entry.summary = nil, inventory.Summary{}
 	n.repairer.ObserveReplica(allocation, &entry.summary)
-	return true
+	return isErased
 }

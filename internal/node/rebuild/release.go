@@ -249,10 +249,25 @@ func (r *Rebuilder) runRelease(allocation cluster.AllocationID, done func(schedu
 		return
 	}
 	release.Check(func(err error) {
-		if err != nil || !r.Replicas.RewriteReplica(allocation, func(locked *replica.Replica) { locked.EraseEarlierSlot(slots[0]) }) {
+		if err != nil {
 			done(scheduler.Failed)
 		} else {
-			done(scheduler.RepeatAfter(0))
+			r.eraseReleasedSlot(release, nil, done)
 		}
 	})
+}
+
+// eraseReleasedSlot takes one step at a time from start, so that the replica keeps answering. A new epoch needs a new check.
+func (r *Rebuilder) eraseReleasedSlot(release *Release, start []byte, done func(scheduler.Outcome)) {
+	group, _ := r.FindMembership(release.Allocation.Group)
+	isErasing := group != nil && group.Epoch == release.Group.Epoch &&
+		r.Replicas.WithReplica(release.Allocation, func(locked *replica.Replica) { start = locked.EraseEarlierSlot(release.Slot, start) })
+	switch {
+	case !isErasing:
+		done(scheduler.Failed)
+	case start == nil:
+		done(scheduler.RepeatAfter(0))
+	default:
+		r.Environment.Clock.AfterFunc(scheduler.TimerResolution, func() { r.eraseReleasedSlot(release, start, done) })
+	}
 }

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -105,4 +106,38 @@ func TestFormerMemberKeepsItsFragmentsUntilItIsReleased(t *testing.T) {
 	c.ChangeGroup(func(group *cluster.Group) { group.Former = nil })
 	require.True(t, c.Nodes[former].Node.EraseReplica(client.Allocation, slot))
 	require.Zero(t, countKeys())
+}
+
+func TestLargeReplicaIsErasedInStepsAndMayReturnBetweenThem(t *testing.T) {
+	const slot, former, fileCount = 3, 4, 10_000
+	for _, isReturning := range []bool{false, true} {
+		c, client := startCluster(t)
+		submission := client.MakePut("file", "content")
+		for index := range fileCount {
+			submission.Operation.Changes = append(submission.Operation.Changes, history.Change{Kind: history.ChangePut, Path: fmt.Sprint(index)})
+		}
+		client.RequireApplied(submission)
+		c.RequireConverged(time.Second)
+		c.ReplaceMember(slot, 11, memstore.New(memstore.SyncManual))
+		c.RequireConverged(time.Minute)
+		c.ChangeGroup(func(group *cluster.Group) { group.Former = nil })
+		store := c.Nodes[former].Store
+		countFiles := func() (count int) {
+			for range kv.ScanPrefix(store, []byte{byte(kv.SpaceFile)}) {
+				count++
+			}
+			return count
+		}
+		require.False(t, c.Nodes[former].Node.EraseReplica(client.Allocation, slot))
+		require.InDelta(t, fileCount/2, countFiles(), fileCount/4)
+		if isReturning {
+			c.ChangeGroup(func(group *cluster.Group) { group.AdmitMember(cluster.SlotHolder{Node: former, Slot: slot}) })
+			c.RequireConverged(time.Minute)
+			require.Equal(t, fileCount+1, countFiles())
+			continue
+		}
+		require.False(t, c.Nodes[former].Node.EraseReplica(client.Allocation, slot))
+		require.True(t, c.Nodes[former].Node.EraseReplica(client.Allocation, slot))
+		require.Zero(t, countFiles())
+	}
 }

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// erasureRetryDelay outlasts the reads that are parked on a replica.
-	erasureRetryDelay = 200 * time.Millisecond
+	// erasureStepDelay leaves most of the store's time to the other replicas.
+	erasureStepDelay = 10 * time.Millisecond
 	// verdictRetryDelay paces the questions about a group on which the controllers have no verdict yet.
 	verdictRetryDelay = 2 * time.Second
 
@@ -116,7 +116,7 @@ func (s *server) eraseGroup(ctx context.Context, id cluster.GroupID, verdict *ap
 			return err
 		}
 		for !s.node.EraseReplica(allocation, header.Slot) {
-			if !wait.Sleep(ctx, erasureRetryDelay) {
+			if !wait.Sleep(ctx, erasureStepDelay) {
 				return ctx.Err()
 			}
 		}

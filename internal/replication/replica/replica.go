@@ -82,6 +82,8 @@ type Replica struct {
 	// isReadOnly marks the copy of a ConcurrentReader.
 	isReadOnly bool
 	logCache   history.LogCache
+	// erasure is nil unless AdvanceErasure has made the last write.
+	erasure *erasurePosition
 	// savepoint is set within TryCached.
 	savepoint *savepoint
 }
@@ -284,7 +286,7 @@ func (r *Replica) writeTransaction(t *transaction) {
 	}
 	r.header.TailWithoutFragments = flags
 	r.appendHeader(t)
-	r.syncPosition = r.store.Write(t.mutations)
+	r.syncPosition, r.erasure = r.store.Write(t.mutations), nil
 	t.release()
 	if len(r.tail) > 0 {
 		r.tail[0].effects.Writes.SetBase(r.store)

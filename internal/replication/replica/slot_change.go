@@ -70,18 +70,3 @@ func (r *Replica) changeSlot(slot cluster.Slot) {
 		_ = r.FinishStateTransfer() // A truncated or large replica stays incomplete, and gets a state transfer.
 	}
 }
-
-// EraseEarlierSlot deletes the fragments of one of LoadEarlierSlots.
-func (r *Replica) EraseEarlierSlot(slot cluster.Slot) {
-	slots := LoadEarlierSlots(r.store, r.allocation)
-	if !slots.Has(slot) {
-		return
-	}
-	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
-		_, address := ParseFragmentKey(key)
-		return address.Slot == slot
-	})
-	t := r.beginTransaction()
-	r.setEarlierSlots(t, slots&^(1<<slot))
-	r.writeTransaction(t)
-}

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -135,24 +134,6 @@ func (r *Replica) beginInstallation(state history.State) {
 // otherwise, and after DiscardState, which records no digest and whose head may be tentative.
 func (r *Replica) GetStateTransferHead() (history.Head, bool) {
 	return r.header.State.Head, r.header.Installing && r.header.State.Digest != 0
-}
-
-// Erase deletes the replica, promise included. It is for a node that has left the slot.
-func (r *Replica) Erase() {
-	// A crash in between leaves an incomplete replica, which must not answer.
-	r.header, r.tail = Header{Slot: r.header.Slot, Installing: true}, nil
-	r.replies.clearLog()
-	t := r.beginTransaction()
-	r.setEarlierSlots(t, 0)
-	r.deleteInstallationProgress(t)
-	t.deleteKey(makeCollectionKey(r.allocation, tagDivergence))
-	r.writeTransaction(t)
-	for _, space := range slices.Concat(kv.ReplicatedSpaces, []kv.Space{kv.SpaceFragment, kv.SpaceMissing, kv.SpaceStaged, kv.SpaceReplica}) {
-		r.deleteKeys(space, func([]byte) bool { return true })
-	}
-	r.header = Header{Slot: r.header.Slot, Promised: cluster.Ballot{Epoch: r.joinEpoch}}
-	r.promiseBound = cluster.Ballot{}
-	r.machine, r.isTruncated, r.logCache = history.NewMachine(r.allocation), false, history.LogCache{}
 }
 
 // deleteKeys deletes the allocation's keys in space that match, in writes of bounded length.
