@@ -24,6 +24,7 @@ const (
 // listDiskFindings names the failed reads, and the stores that are set aside and still exist.
 // filesErr is the result of Store.CheckFiles.
 func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
+	findings = describeIndexSize(s.disk.store.GetIndexSpace())
 	if filesErr != nil {
 		findings = append(findings, api.Finding{
 			Kind: api.FindingStoreFilesMissing, Severity: api.HealthDegraded,

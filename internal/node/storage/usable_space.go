@@ -13,3 +13,8 @@ func (s *Store) IsNearlyFull() bool {
 	d := s.getLastDevice()
 	return d.getAvailableBytes()+d.forecast.totalBytes.Load() < d.getWorkspaceSize()+3*d.getReserveSize()/2
 }
+
+// GetIndexSpace returns the size of the index, and the capacity of its device.
+func (s *Store) GetIndexSpace() (indexBytes, deviceBytes int64) {
+	return s.main.indexSize.Load(), s.main.getCapacity()
+}
