@@ -10,19 +10,21 @@ import (
 )
 
 const (
-	// stepFileCount bounds the files of one version, so that other requests wait for about 10 ms.
-	stepFileCount = 400
+	// stepFileCount bounds the files of one version, which takes about 5 ms of a member's CPU time.
+	stepFileCount = 200
 	// maxStepAttempts bounds the repetitions of a step whose files other writers keep deleting.
 	maxStepAttempts = 8
 )
 
-// RenamePrefixInSteps is RenamePrefix for any number of files, as one version for each few hundred. Neither prefix may start with the other.
-// Each file is at exactly one of its paths at any time, so a call that has failed can be repeated. The result then counts the renamed files.
+// RenamePrefixInSteps is RenamePrefix for any number of files, as one version for each few hundred.
+// Neither prefix may start with the other. Each file is at exactly one of its paths at any time, so a call that has failed
+// can be repeated. The result then counts the renamed files.
 // It stops with ErrConcurrentWrite at a path that was written since it began.
 // IfAbsent refuses to replace any file, but permits other paths with the target.
 func (a *Allocation) RenamePrefixInSteps(ctx context.Context, source, target string, options RenamePrefixOptions) (ChangeResult, error) {
 	if strings.HasPrefix(source, target) || strings.HasPrefix(target, source) {
-		return ChangeResult{}, a.wrapError("rename to", target, engine.MakeInvalidError("it overlaps the source %q, so only an atomic rename can", source))
+		err := engine.MakeInvalidError("the target overlaps the source %q, so the rename must be atomic", source)
+		return ChangeResult{}, a.wrapError("rename to", target, err)
 	}
 	begun, err := a.beginCall().BeginWrite(ctx, "")
 	if err != nil {
@@ -51,7 +53,9 @@ func (a *Allocation) RenamePrefixInSteps(ctx context.Context, source, target str
 	}
 }
 
-func (a *Allocation) renameEntries(ctx context.Context, entries []Entry, source, target string, options RenamePrefixOptions) (uint64, error) {
+func (a *Allocation) renameEntries(
+	ctx context.Context, entries []Entry, source, target string, options RenamePrefixOptions,
+) (uint64, error) {
 	if len(entries) == 0 {
 		return 0, nil
 	}

@@ -12,19 +12,15 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 )
 
-// putEmptyFiles returns the version of the last of them.
-func putEmptyFiles(t *testing.T, f *clienttest.Fixture, prefix string, count int) (version uint64) {
+func putEmptyFiles(t *testing.T, f *clienttest.Fixture, prefix string, count int) {
 	const batchLength = 1000
 	for first := 0; first < count; first += batchLength {
 		batch := f.NewBatch()
 		for index := first; index < min(first+batchLength, count); index++ {
 			require.NoError(t, batch.Put(t.Context(), fmt.Sprintf("%s%04d", prefix, index), strings.NewReader(""), client.PutOptions{}))
 		}
-		var err error
-		version, err = batch.Commit(t.Context())
-		require.NoError(t, err)
+		require.NoError(t, getError(batch.Commit(t.Context())))
 	}
-	return version
 }
 
 func requireUsage(t *testing.T, allocation *client.Allocation, expected ...client.DirectoryUsage) {

@@ -36,26 +36,39 @@ An allocation gets its spans once it is large, or after an upgrade, in steps of 
 
 The first version sought the span with an iterator, which doubled the cost. A span's value has its start, so any cached end can be verified by one lookup, whatever the tentative state. The cache therefore needs no invalidation.
 With it, the median difference within a run was 1.4 µs for a new file, and about 1 µs for an overwrite.
+With 5 million files it was 3.9 µs and 7.9 µs, so an allocation of that size whose saves are all scattered pays a quarter more for applying them. No round or sync is added.
 
-| Query, on the same store | CPU time |
-|---|---|
-| Usage of the root without spans, as in a pending allocation | 1,180 ms |
-| With spans | 1.6 to 2.7 ms |
-| Usage of a directory with 100 subdirectories | 1.8 to 3.6 ms |
-| Diff of five changes | 3.6 to 5.8 ms |
-| One step of the first sums | 7 ms |
+| CPU time of a query on that store | 2 million files | 5 million |
+|---|---|---|
+| Usage of the root without spans, as in a pending allocation | 1,180 ms | 2,270 ms |
+| With spans | 1.6 to 2.7 ms | 2.3 to 3.7 ms |
+| Usage of a directory with 100 subdirectories | 1.8 to 3.6 ms | 1.0 to 3.2 ms |
+| Diff of five changes | 3.6 to 5.8 ms | 2.7 to 4.5 ms |
+| One step of the first sums | 7 ms | 5.5 ms |
 
 ## `mv` and `restore` in steps
 
-An atomic rename of 100,000 files holds each replica for seconds, and the manual promises that atomicity. So the default stays, and `--no-atomic` commits 400 files at a time, from the client.
+An atomic rename of 100,000 files holds each replica for seconds, and the manual promises that atomicity. So the default stays, and `--no-atomic` commits 200 files at a time, from the client.
 A worker in the member, as in commit 656c6375, would have spared only the other allocations. All steps share one base version, so the command still replaces no file that was saved while it ran.
 The restore takes its paths from `diff`. `rm -r` asks for the sums first, so that it no longer stalls the allocation with an atomic attempt that must fail.
 
-CLUSTER
+## On a cluster
+
+One run with ten nodes and 200,000 files, beside two editors, at a load average of about 450 on 32 cores. Times include the start of the CLI. A cluster with 5 million files was not run.
+
+| Command | Time | Slowest open; save of an editor in that allocation |
+|---|---|---|
+| `du`; `diff`; `log PATH -n 1` of the first file | 0.10 s; 0.11 s; 0.28 s | |
+| `mv --no-atomic` of 100,000 files, then in steps of 400 | 13.5 s | 65; 103 ms |
+| `restore --no-atomic` that deletes them | 10.6 s | 56; 176 ms |
+
+No request failed. The editor of another allocation had maxima of 66 and 175 ms, so the machine hides whether the target of 50 ms is met. The step was halved afterwards, which was not measured.
+
+A first version put the new fields of an answer after its others. A client decodes an answer without knowing its member's version, so it could not have read release 0.2.0's nodes. An existing test found that, and they are now tagged fields.
 
 ## What remains
 
-- `diff` reads each span that has changed since the earlier version, also after the later one. Scattered changes in every span make it a full scan, of about 1 s for each million files.
+- `diff` reads each span that has changed since the earlier version, also after the later one. Scattered changes in every span make it a full scan, which the CPU time of the usage without spans bounds from below.
 - Spans get the version of their first sums, so a `diff` from an older snapshot is such a scan too.
 - `du` reads up to 1,024 files for each subdirectory that is smaller than a span. `log` of a directory reads all of its stored files.
 - `restore --dry-run` and the atomic `restore` still scan the whole prefix. A repeated restore in steps writes the restored files again.

@@ -58,6 +58,8 @@ Each is one run on real processes, on a loaded machine. The usable space is the 
 | One allocation of 192 KiB files beside 59 others, on 20 nodes of 64 MiB: fill of the usable space at its first refusal | 97%, of which 91% is its content |
 | Saves of the others afterwards, also after 400 further attempts | 472 of 472 |
 | Its data groups | 17 |
+| The same with files of 48 KiB to 2 MiB, on 100 nodes of 32 MiB: fill at its first refusal | 91%, of which 81% is its content |
+| Saves of the others; data groups | 472 of 472; 19 |
 | An allocation that release 0.2.0 has filled, on 20 nodes of 32 MiB: first save of 192 KiB after `cluster upgrade` | After 1.5 s |
 | Then of 4 MiB; of 1,000 bytes | 0.6 s; 3.3 s later |
 
@@ -73,6 +75,7 @@ A small spread save of over 100 ms panicked after a rebase, because it built its
 
 ## What remains
 
+- On 100 nodes, seven were still below 85% at the end, and the slots that would have filled them were still moving. A new data group is not formed from the emptiest nodes.
 - An edit or a copy needs 7 members of the file's data groups. With exactly 6 it fails, although it could rewrite the file in the allocation's own group.
 - A process's first small save goes to the own group unless a read has told it about the shortage. Relocation moves it later.
 - A reader with an outdated answer asks for the copy of each stripe again, which costs it two rounds.

@@ -100,7 +100,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	defer store.Close()
+	defer func() { _ = store.Close() }()
 	store.FinishStartup()
 	m := &member{store: store, allocation: cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 1}}
 	m.machine = history.NewMachine(m.allocation)

@@ -33,7 +33,8 @@ func (r *testReplica) scanPages(query Query) (all Scan) {
 	for isTruncated := true; isTruncated; {
 		answer := r.runQuery(query)
 		require.Equal(r.t, StatusOK, answer.Status)
-		all.Directories, all.Differences = append(all.Directories, answer.Scan.Directories...), append(all.Differences, answer.Scan.Differences...)
+		all.Directories = append(all.Directories, answer.Scan.Directories...)
+		all.Differences = append(all.Differences, answer.Scan.Differences...)
 		all.Versions = append(all.Versions, answer.Scan.Versions...)
 		isTruncated, query.StartAfter = answer.Truncated, answer.Scan.Position
 	}
@@ -66,7 +67,8 @@ func (r *testReplica) requireDifferences(prefix string, fromVersion, toVersion u
 			expected = append(expected, fmt.Sprint(path, from[path].Version, to[path].Version))
 		}
 	}
-	for _, found := range r.scanPages(Query{Kind: QueryDiff, Path: prefix, Version: fromVersion, ToVersion: toVersion, Limit: limit}).Differences {
+	query := Query{Kind: QueryDiff, Path: prefix, Version: fromVersion, ToVersion: toVersion, Limit: limit}
+	for _, found := range r.scanPages(query).Differences {
 		actual = append(actual, fmt.Sprint(found.Path, cmp.Or(found.From, new(File)).Version, cmp.Or(found.To, new(File)).Version))
 	}
 	require.Equal(r.t, expected, actual, "prefix %q from version %d to %d", prefix, fromVersion, toVersion)
@@ -106,7 +108,8 @@ func TestSumsAndDifferencesMatchListings(t *testing.T) {
 			case 2:
 				r.commitBatch(r.newOperation(Change{Kind: ChangeRenamePrefix, Source: cmp.Or(directory, "1"), Path: drawDirectory() + "2"}))
 			case 3:
-				r.commitBatch(r.newOperation(makePut(drawPath(directory), "refused"), makeDelete("absent")), r.newOperation(makePrune(r.state.Head.Version)))
+				refused := r.newOperation(makePut(drawPath(directory), "refused"), makeDelete("absent"))
+				r.commitBatch(refused, r.newOperation(makePrune(r.state.Head.Version)))
 			default:
 				r.putFiles(3, func(int) string { return drawPath(drawDirectory()) })
 			}

@@ -43,7 +43,8 @@ func (r *Replica) AdvanceErasure() (isErased bool) {
 		r.machine, r.isTruncated, r.logCache = history.NewMachine(r.allocation), false, history.LogCache{}
 	}
 	for position := r.erasure; position.spaceIndex < len(erasedSpaces); position.spaceIndex++ {
-		if position.key = r.deleteNextKeys(erasedSpaces[position.spaceIndex], position.key, func([]byte) bool { return true }); position.key != nil {
+		position.key = r.deleteNextKeys(erasedSpaces[position.spaceIndex], position.key, func([]byte) bool { return true })
+		if position.key != nil {
 			return false
 		}
 	}
