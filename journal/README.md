@@ -96,6 +96,7 @@ These fixes precede format 3. They prevail over the entries from before them.
 | [compaction](compaction.md) | Compaction goes by cost and benefit, and writes slow before they are refused | Current |
 | [two-devices](two-devices.md) | A node keeps large fragments on a second device | Current |
 | [device-queue](device-queue.md) | Each device has one queue, which charges disk time to four priorities | Current |
+| [rebuild-locality](rebuild-locality.md) | Blob IDs begin with the time, and a busy node sorts up to 8 GiB in one migration | Current |
 | [standby-compactor](standby-compactor.md) | A second compactor serves the flash while the hard disk hangs or fails | Current |
 | [long-runs](long-runs.md) | Packs are sorted by key, and are written and read in runs | Current |
 | [rebuild-on-hard-disks](rebuild-on-hard-disks.md) | A rebuild fetches runs, and has a deadline that sets its share of the disks | Current |

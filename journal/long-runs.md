@@ -18,7 +18,7 @@ and a node read each fragment by itself.
 | Each fragment was one read, with the kernel's readahead | A request's fragments are sorted by address, and each run is one operation. It submits all of them with `readahead(2)` before it waits for the first, and the automatic readahead is off | One `pread` of the run needs a copy, and without readahead the kernel issues it in serial pieces, between which the disk serves others |
 | Compaction read its victims in pieces of 256 KiB, through the page cache | Direct reads of 4 MiB. It keeps the victims' order, so blobs stay contiguous | Sorting again, which would seek |
 
-A pack thus holds what one node received in one period, grouped by allocation. Blob IDs begin with a writer's counter, so the files of one writer are adjacent in the order of their saves.
+A pack thus holds what one node received in one period, grouped by allocation. Blob IDs [begin with the time](rebuild-locality.md), so an allocation's files are in the order of their saves.
 
 ## Measurements
 

@@ -31,5 +31,4 @@ The stored list of missing blobs is the cursor of a rebuild, so a restart repeat
 
 ## What stands in the way
 
-A step follows the order of blob IDs within one allocation. Its fragments are adjacent only if one writer saved them within one migration, so files that trickle in still cost a seek each:
-at 1 MB, that is 3 MB for each second of disk time. Compaction does not yet merge an allocation's files across packs.
+A step follows the order of blob IDs within one allocation, so its rate depends on [where those are on the disks](rebuild-locality.md).

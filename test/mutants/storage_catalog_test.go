@@ -18,6 +18,9 @@ var _ = registerMutants([]mutant{
 	{"standby-removes-a-claimed-pack", "internal/node/storage.TestStandbyAtEveryStepOfAMigrationLosesNothing", []edit{
 		{"node/storage/pack_writer.go", "p.compactor.claimSegment(p.pack)", ""},
 	}},
+	{"migration-is-never-deferred", "internal/node/storage.TestBusyStoreSortsSeveralLogSegmentsTogether", []edit{
+		{"node/storage/compaction_policy.go", "policy == busyPolicy &&", "false &&"},
+	}},
 	{"scan-trusts-an-early-seal", "internal/node/storage.TestSegmentScanVerifiesNoFragmentOfADamagedSegment", []edit{
 		{"node/storage/segment_scan.go", "s.finishSegment(s.hasOnlyZerosLeft())", "s.finishSegment(true)"},
 	}},

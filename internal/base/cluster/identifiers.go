@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
 )
@@ -135,12 +136,39 @@ type IDSource struct {
 	random   func() uint64
 	origin   uint64
 	sequence atomic.Uint64
+	// getWallTime may be nil.
+	getWallTime func() time.Time
 }
 
 // NewIDSource returns a source whose IDs no other source issues. random is unpredictable, and safe for concurrent use.
 func NewIDSource(random func() uint64) *IDSource {
 	return &IDSource{random: random, origin: random() &^ inlineBit}
 }
+
+// NewTimedIDSource is NewIDSource, but the blob IDs of all such sources are in order of time. A rebuild follows
+// that order, and a hard disk has the files of one period together: journal/rebuild-locality.md. No rule depends on it.
+func NewTimedIDSource(random func() uint64, getWallTime func() time.Time) *IDSource {
+	source := NewIDSource(random)
+	source.getWallTime = getWallTime
+	return source
+}
+
+// A timed Origin has the time in units of 2 s, rangeBit, and 32 bits of its counter. With the secret, 81 random bits separate two sources.
+const (
+	timeShift = 33
+	// rangeBit keeps the counters of reserved ranges, which must be unique, apart from all others.
+	rangeBit = 1 << 32
+)
+
+func (s *IDSource) addTimePrefix(counter, flags uint64) uint64 {
+	if s.getWallTime == nil {
+		return counter
+	}
+	return (uint64(s.getWallTime().Unix()/2)<<timeShift | flags | counter%rangeBit) &^ inlineBit
+}
+
+// DrawRangeStart returns the random position of a range of counters.
+func (s *IDSource) DrawRangeStart() uint64 { return s.addTimePrefix(s.random(), rangeBit) }
 
 // NewID returns an ID that the source has not returned before, for anything but a blob.
 func (s *IDSource) NewID() UniqueID {
@@ -151,7 +179,8 @@ func (s *IDSource) NewID() UniqueID {
 // so the ID is secret: otherwise a key could derive the blobs of deleted files from those of current ones.
 // The counter is in the Origin, which keeps the keys of consecutive blobs adjacent.
 func (s *IDSource) NewBlobID() UniqueID {
-	return UniqueID{Origin: (s.origin + s.sequence.Add(1)) &^ inlineBit, Sequence: s.random() >> (64 - secretBitCount)}
+	origin := s.addTimePrefix(s.origin+s.sequence.Add(1), 0)
+	return UniqueID{Origin: origin &^ inlineBit, Sequence: s.random() >> (64 - secretBitCount)}
 }
 
 // NewInlineID is NewBlobID for an inline blob.

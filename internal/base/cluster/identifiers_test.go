@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,4 +22,21 @@ func TestBlobIDsAreOrderedAndUnpredictable(t *testing.T) {
 	}
 	require.Equal(t, secretBitCount, bits.OnesCount64(changedBits))
 	require.False(t, source.NewBlobID().IsInline())
+}
+
+func TestTimedBlobIDsOfAllSourcesFollowTheTime(t *testing.T) {
+	random, previous := rand.New(rand.NewPCG(1, 2)).Uint64, uint64(0)
+	for index := range 100 {
+		source := NewTimedIDSource(random, func() time.Time { return time.Unix(1_800_000_000+2*int64(index), 0) })
+		id, rangeStart := source.NewBlobID(), source.DrawRangeStart()
+		require.Less(t, previous, id.Origin)
+		require.Less(t, id.Origin, rangeStart)
+		require.Equal(t, id.Origin+1, source.NewBlobID().Origin)
+		previous = rangeStart
+	}
+	for _, unixTime := range []int64{-1, 0, 1 << 31, 1 << 40} {
+		source := NewTimedIDSource(random, func() time.Time { return time.Unix(unixTime, 0) })
+		require.False(t, source.NewBlobID().IsInline())
+		require.True(t, source.NewInlineID().IsInline())
+	}
 }

@@ -41,7 +41,8 @@ func (s *Stager) ReserveCopies(r Router, owner, location cluster.AllocationID, b
 func (s *Stager) commitReservation(
 	r Router, kind history.ChangeKind, owner, location cluster.AllocationID, blobCount uint32, done func(*Reservation, error),
 ) {
-	reservation := &Reservation{owner: owner, location: location, counters: history.DrawBlobRange(s.env.Random(), blobCount), ids: s.env.IDs}
+	counters := history.DrawBlobRange(s.env.IDs.DrawRangeStart(), blobCount)
+	reservation := &Reservation{owner: owner, location: location, counters: counters, ids: s.env.IDs}
 	reservation.commitChange(r, kind, func(err error) {
 		if err != nil {
 			reservation = nil

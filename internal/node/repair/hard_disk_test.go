@@ -11,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/inventory"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
@@ -46,6 +47,40 @@ func TestRebuildOnHardDisksFetchesLongRunsAndStoresThemInParts(t *testing.T) {
 			require.Less(t, store.GetLargestWriteSize(), 3*erasure.MaxFragmentSize)
 		})
 	}
+}
+
+// The target loses each write of a run once, and keeps each once.
+func TestPowerCutAtEveryWriteOfARebuiltRunLosesNothing(t *testing.T) {
+	const stripeCount = 8
+	c, client := startCluster(t)
+	content := makeContent(stripeCount * erasure.StripeSize)
+	blob := client.PutStaged("large", content, cluster.AllSlots)
+	c.Clock.Advance(time.Second)
+	store := memstore.New(memstore.SyncManual)
+	store.IsPresent = true
+	c.ReplaceMember(0, 1, store)
+	countFragments := func() (count int) {
+		for range kv.ScanPrefix(store, kv.MakeKey(kv.SpaceFragment, client.Allocation, 0)) {
+			count++
+		}
+		return count
+	}
+	cutCount := 0
+	for storedCount := 0; storedCount < stripeCount; storedCount, cutCount = countFragments(), cutCount+1 {
+		for start := c.Clock.GetElapsed(); countFragments() == storedCount; c.Clock.Advance(100 * time.Microsecond) {
+			require.Less(t, c.Clock.GetElapsed()-start, time.Minute)
+		}
+		require.Positive(t, store.CountUnsyncedWrites())
+		if cutCount%2 == 1 {
+			c.KillNodes(1)
+			store.Sync()
+		}
+		c.RestartNodes(1)
+		require.EqualValues(t, stripeCount-countFragments(), getRepairer(c, 1).Inventory.GetEntry(client.Allocation).MissingFragments)
+	}
+	require.Equal(t, stripeCount, cutCount, "a write has two fragments")
+	c.RequireConverged(time.Minute)
+	client.RequireFragments(0, blob, content)
 }
 
 // The backlog is the 780 GB that each node gets when one of 15 racks is lost.

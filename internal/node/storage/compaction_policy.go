@@ -108,6 +108,10 @@ func (s *Store) planRounds(devices []*device, closed []segmentUsage, getPolicy p
 		planned, movableBytes := round{}, int64(0)
 		if d != devices[len(devices)-1] {
 			planned, movableBytes = s.planMigration(own)
+			if policy == busyPolicy && s.canDeferMigration(planned, own) {
+				// The log segments await their migration, because a compaction would keep their large fragments on this device.
+				planned, own = round{}, slices.DeleteFunc(own, func(usage segmentUsage) bool { return !usage.id.isPack() })
+			}
 		}
 		if len(planned.victims) == 0 {
 			if planned.victims = s.chooseVictims(d, own, policy); d == s.main {

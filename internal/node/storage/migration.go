@@ -18,6 +18,15 @@ func (s *Store) getMigrationBudget() int64 {
 	return max(s.bulk.getFreeBytes()-s.bulk.getReserveSize(), 0)
 }
 
+// migrationBatchDivisor leaves most of the space for bursts, because a round frees its victims only at its end.
+const migrationBatchDivisor = 16
+
+// getMigrationBatchSize returns the bytes of the log that a busy store collects for one round. They count as used space of both devices.
+// The more a round sorts, the longer is each allocation's run on the hard disk: journal/rebuild-locality.md.
+func (s *Store) getMigrationBatchSize() int64 {
+	return min(s.main.getAvailableBytes(), s.bulk.getAvailableBytes()) / migrationBatchDivisor
+}
+
 // planMigration takes the closed segments of the main device. movableBytes is what this and further migrations can free there.
 func (s *Store) planMigration(closed []segmentUsage) (planned round, movableBytes int64) {
 	var logs, packs []segmentUsage
@@ -37,7 +46,7 @@ func (s *Store) planMigration(closed []segmentUsage) (planned round, movableByte
 	case spareBytes > 0:
 		planned.minBulkSize = s.options.limits.minBulkFragmentSize
 	}
-	budget, remainingSize := s.getMigrationBudget(), s.main.getMaxRoundSize()
+	budget, remainingSize := s.getMigrationBudget(), max(s.main.getMaxRoundSize(), s.getMigrationBatchSize())
 	movableBytes = min(movableBytes, budget)
 	for index, usage := range candidates {
 		budget, remainingSize = budget-usage.liveBytes, remainingSize-usage.size.Load()
@@ -47,6 +56,18 @@ func (s *Store) planMigration(closed []segmentUsage) (planned round, movableByte
 		planned.victims = append(planned.victims, usage.segment)
 	}
 	return planned, movableBytes
+}
+
+// canDeferMigration reports whether planned has all closed log segments, and room for a further one.
+func (s *Store) canDeferMigration(planned round, closed []segmentUsage) bool {
+	roundSize, logCount := s.getSegmentSize(), 0
+	for _, usage := range closed {
+		if !usage.id.isPack() {
+			roundSize, logCount = roundSize+usage.size.Load(), logCount+1
+		}
+	}
+	hasRoom := roundSize <= s.getMigrationBatchSize() && logCount < maxVictimCount
+	return hasRoom && planned.minBulkSize > 0 && len(planned.victims) == logCount
 }
 
 // maxSortedCount bounds the memory of a migration of small fragments.

@@ -124,25 +124,34 @@ func TestFlashIsCompactedWhileTheHardDiskFails(t *testing.T) {
 	})
 }
 
-// The migration's victims, and its packs that no checkpoint has recorded, look like garbage.
+// A migration and then a compaction of the bulk device. Their packs look like garbage until a checkpoint records them.
 func TestStandbyAtEveryStepOfAMigrationLosesNothing(t *testing.T) {
 	t.Parallel()
 	test := &standbyTest{T: t, filesystem: newCrashableFS(), model: kvtest.Model{}, generator: kvtest.NewGenerator(1)}
 	var standby atomic.Pointer[compactor]
 	runCount := 0
-	test.store = openTestStore(t, newBulkOptions(t, interceptWrites(test.filesystem, func(operation errorfs.Op) error {
+	options := newBulkOptions(t, interceptWrites(test.filesystem, func(operation errorfs.Op) error {
 		if c := standby.Load(); c != nil && strings.HasPrefix(operation.Path, testBulkPath) {
 			runCount++
 			require.NoError(t, test.store.compactSegments(c, func(*device) compactionPolicy { return aheadPolicy }))
 			test.requireContentAfterPowerCut()
 		}
 		return nil
-	}), manualLimits))
+	}), manualLimits)
+	options.Capacity = 1 << 20 // A round has several packs.
+	test.store = openTestStore(t, options)
 	for index := range 60 {
 		test.writeFragment(index%40, manualLimits.minBulkFragmentSize-index%2)
 	}
 	standby.Store(newCompactor(test.store.devices[:1], func() bool { return true }))
 	require.NoError(t, test.store.Compact())
+	require.Greater(t, test.store.bulk.segmentBytes.Load(), 2*test.store.getMaxSegmentSize())
+	migratedBytes := test.store.bulk.segmentBytes.Load()
+	for index := 0; index < 40; index += 4 {
+		test.writeFragment(index, 1)
+	}
+	require.NoError(t, test.store.Compact())
+	require.Less(t, test.store.bulk.segmentBytes.Load(), migratedBytes*2/3)
 	standby.Store(nil)
 	require.Greater(t, runCount, 10)
 	test.requireMigration()

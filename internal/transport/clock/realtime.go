@@ -32,7 +32,7 @@ func NewEnvironment(transport wire.Transport, directory wire.Directory) *wire.En
 		Transport: transport,
 		Clock:     Clock{},
 		Directory: directory,
-		IDs:       cluster.NewIDSource(rand.Uint64),
+		IDs:       cluster.NewTimedIDSource(rand.Uint64, time.Now),
 		Random:    rand.Uint64,
 	}
 }
