@@ -20,10 +20,10 @@ MB restored for each second of disk time, with 256 GiB of flash:
 
 | Migrations | Blob IDs | New store | After the deletion of half of the files, and a compaction |
 |---|---|---|---|
-| 256 MiB, as before | By writer, as before | 8.4 | @A |
-| 256 MiB | By time | 10.9 | @B |
-| 8 GiB | By writer | 13.5 | @C |
-| **8 GiB** | **By time** | **17.9** | **@D** |
+| 256 MiB, as before | By writer, as before | 8.4 | 8.3 |
+| 256 MiB | By time | 10.9 | 10.1 |
+| 8 GiB | By writer | 13.5 | 13.0 |
+| **8 GiB** | **By time** | **17.9** | **16.5** |
 
 With IDs by time, migrations of 1.5 GiB gave 14.4, and those of 4 GiB, which is 64 GiB of flash, 16.4. Those two runs had 6 and 16 GiB of data.
 
