@@ -4,7 +4,7 @@ package mutants
 
 var _ = registerMutants([]mutant{
 	{"writes-outrun-compaction", "internal/node/storage.TestOverwritesAtHighFillAreDelayedAndNotRefused", []edit{
-		{"node/storage/forecast.go", "if !s.isCompactionBehind() {", "if true {"},
+		{"node/storage/forecast.go", "if !s.isCompactionBehind(size) {", "if true {"},
 	}},
 	{"bulk-pack-is-not-synced", "internal/node/storage.TestPowerCutAtEveryOperationOnTwoDevices", []edit{
 		{"node/storage/pack_writer.go", "p.writeBytes(0, p.writer.closeSegment)", "func() error { p.writer.file = nil; return nil }()"},

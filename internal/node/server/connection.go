@@ -55,7 +55,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 			return
 		}
 		if kind == wire.KindAccept || kind == wire.KindStage {
-			s.disk.store.WaitForSpace()
+			s.disk.store.WaitForSpace(len(payload))
 		}
 		// These two waits are the backpressure of bulk transfers, which have their own connections.
 		if kind == wire.KindStage {

@@ -186,7 +186,7 @@ func addFragments(t *testing.T, store *Store, model kvtest.Model, count, size in
 	generator := kvtest.NewGenerator(uint64(len(model)))
 	hasSpace := func() bool { return store.GetSpaceLevel() == kv.SpaceAvailable }
 	for range count {
-		if store.WaitForSpace(); !hasSpace() {
+		if store.WaitForSpace(size); !hasSpace() {
 			require.Eventually(t, hasSpace, testTimeout, pollInterval)
 		}
 		mutations := []kv.Mutation{{Key: makeFragmentKey(len(model)), Value: generator.GenerateBytes(size)}}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,16 +37,17 @@ func (f *forecast) recordProgress(scannedBytes, copiedBytes int64) {
 
 // WaitForSpace slows writes to the pace of compaction, which they would otherwise outrun until the store refuses them.
 // It returns at once if compaction cannot prevent that. It must precede the caller's locks.
-func (s *Store) WaitForSpace() {
-	if !s.isCompactionBehind() {
+// A write of size bytes that stays on the main device does not wait for the bulk one.
+func (s *Store) WaitForSpace(size int) {
+	if !s.isCompactionBehind(size) {
 		return
 	}
-	for start := time.Now(); s.sleep(spacePollInterval) == nil && time.Since(start) < maxSpaceDelay && s.isCompactionBehind(); {
+	for start := time.Now(); s.sleep(spacePollInterval) == nil && time.Since(start) < maxSpaceDelay && s.isCompactionBehind(size); {
 	}
 }
 
-func (s *Store) isCompactionBehind() bool {
-	return slices.ContainsFunc(s.devices, (*device).isCompactionBehind)
+func (s *Store) isCompactionBehind(size int) bool {
+	return s.main.isCompactionBehind() || (s.bulk != nil && size >= s.options.limits.minBulkFragmentSize && s.bulk.isCompactionBehind())
 }
 
 func (d *device) isCompactionBehind() bool {

@@ -43,7 +43,7 @@ func startOverwriteLoad(store *Store, liveFraction, hotShare float64, fragment [
 // writeFragment repeats a refused write, so that the live data stays constant.
 func (l *overwriteLoad) writeFragment(index int) {
 	time.Sleep(l.writeInterval)
-	l.store.WaitForSpace()
+	l.store.WaitForSpace(len(l.fragment))
 	if l.store.GetSpaceLevel() != kv.SpaceAvailable {
 		l.refusedCount++
 	}
@@ -118,6 +118,22 @@ func TestOverwritesAtHighFillAreDelayedAndNotRefused(t *testing.T) {
 		load.writeInterval = 50 * time.Microsecond
 		load.overwriteFragments(2 * load.keyCount)
 		require.Zero(t, load.refusedCount)
+	})
+}
+
+func TestOnlyLargeWritesWaitForTheCompactionOfTheBulkDevice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := newBulkOptions(t, vfs.NewMem(), manualLimits)
+		options.Capacity = 1 << 30
+		store := openTestStore(t, options)
+		store.SetForeignBytes(options.Capacity - store.bulk.getReserveSize())
+		store.bulk.forecast.reset(options.Capacity / 10)
+		threshold := manualLimits.minBulkFragmentSize
+		for size, expected := range map[int]time.Duration{threshold - 1: 0, threshold: maxSpaceDelay} {
+			start := time.Now()
+			store.WaitForSpace(size)
+			require.Equal(t, expected, time.Since(start), "size=%d", size)
+		}
 	})
 }
 

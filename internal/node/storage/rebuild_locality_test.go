@@ -89,8 +89,10 @@ func (s *studioStore) measureRebuild() (work harddisk.Counters) {
 	return work
 }
 
+type idSourceFactory func(random func() uint64) *cluster.IDSource
+
 // openStudioStore has writerCount writers for each allocation, and flashSize bytes on the main device.
-func openStudioStore(t *testing.T, segmentSize, flashSize int64, writerCount int, newIDSource func(func() uint64) *cluster.IDSource) *studioStore {
+func openStudioStore(t *testing.T, segmentSize, flashSize int64, writerCount int, newIDSource idSourceFactory) *studioStore {
 	disk, limits := harddisk.NewFS(&sparseFS{FS: vfs.NewMem()}, testBulkPath), defaultLimits
 	limits.minSegmentSize, limits.replaySize = segmentSize, segmentSize
 	filesystem := &smallMainFS{FS: disk, size: flashSize}
@@ -113,7 +115,7 @@ func TestRebuildRateOfAStudio(t *testing.T) {
 	if !*runsLocalityModel {
 		t.Skip("needs -locality")
 	}
-	sources := map[string]func(func() uint64) *cluster.IDSource{"Random": cluster.NewIDSource, "Timed": newTimedIDSource}
+	sources := map[string]idSourceFactory{"Random": cluster.NewIDSource, "Timed": newTimedIDSource}
 	for _, flashGiB := range []int64{64, 256} {
 		for name, newIDSource := range sources {
 			t.Run(fmt.Sprint(name, "IDs/Flash", flashGiB), func(t *testing.T) {
