@@ -196,7 +196,6 @@ func addFragments(t *testing.T, store *Store, model kvtest.Model, count, size in
 }
 
 func TestMainDeviceDoesNotLimitTheStore(t *testing.T) {
-	t.Parallel()
 	for _, size := range []int{1900, 16 << 10} {
 		store, filesystem := openWithSmallMainDevice(t, 0)
 		model := kvtest.Model{}

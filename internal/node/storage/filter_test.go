@@ -35,7 +35,6 @@ func TestFilterHidesNoKey(t *testing.T) {
 
 // The scan passes the fragments first, so only a checkpoint can add those that are written while it reads the files.
 func TestRebuiltFilterHasKeysOfConcurrentCheckpoints(t *testing.T) {
-	t.Parallel()
 	store := openTestStore(t, newTestOptions(vfs.NewMem(), manualLimits))
 	for index := range 2 * filterScanLength {
 		store.Write([]kv.Mutation{{Key: makeFileKey(index), Value: []byte("value")}})

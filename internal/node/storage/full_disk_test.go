@@ -28,7 +28,6 @@ func TestMemtableCountsAsUsedSpace(t *testing.T) {
 }
 
 func TestFullStoreReclaimsSparseDeletions(t *testing.T) {
-	t.Parallel()
 	options := newTestOptions(vfs.NewMem(), manualLimits)
 	options.Capacity, options.limits.minSegmentSize = 16<<20, 256<<10
 	store, count := openTestStore(t, options), 0

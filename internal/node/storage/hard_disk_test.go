@@ -48,7 +48,8 @@ func writeInterleavedBlobs(t *testing.T, store *Store, blobCount, stripeCount in
 }
 
 func openOnHardDisk(t *testing.T) (*Store, *harddisk.FS) {
-	disk, limits := harddisk.NewFS(vfs.NewMem(), testBulkPath), manualLimits
+	// MemFS would keep each segment in one buffer, whose growth stalls the process under the race detector.
+	disk, limits := harddisk.NewFS(&sparseFS{FS: vfs.NewMem()}, testBulkPath), manualLimits
 	limits.minSegmentSize = maxSegmentSize
 	options := newBulkOptions(t, disk, limits)
 	options.VerifyFragment = func(_, _ []byte) bool { return true }
@@ -60,7 +61,6 @@ func getBusyRate(byteCount int64, work harddisk.Counters) float64 {
 }
 
 func TestMigrationWritesLongRunsInKeyOrder(t *testing.T) {
-	t.Parallel()
 	const blobCount, stripeCount = 32, 8
 	store, disk := openOnHardDisk(t)
 	model := writeInterleavedBlobs(t, store, blobCount, stripeCount)
@@ -112,7 +112,6 @@ func TestPreloadStopsAtItsLimitAndSharesNoBuffer(t *testing.T) {
 }
 
 func TestCompactionOfHardDiskKeepsBlobsContiguous(t *testing.T) {
-	t.Parallel()
 	const blobCount, stripeCount = 32, 8
 	store, disk := openOnHardDisk(t)
 	model := writeInterleavedBlobs(t, store, blobCount, stripeCount)
@@ -220,7 +219,6 @@ func TestMigrationKeepsAFragmentWhoseSecondReadDiffers(t *testing.T) {
 
 // The pack has several runs, of which a power cut keeps any part.
 func TestPowerCutDuringALongMigrationLosesNothing(t *testing.T) {
-	t.Parallel()
 	filesystem, limits := newCrashableFS(), manualLimits
 	limits.minSegmentSize = maxSegmentSize
 	var model kvtest.Model

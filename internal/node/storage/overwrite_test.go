@@ -105,7 +105,6 @@ func BenchmarkOverwrites(b *testing.B) {
 
 // Virtual time passes only while the compactor is idle, so the speed of the machine has no effect.
 func TestOverwritesAtHighFillAreDelayedAndNotRefused(t *testing.T) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options := newTestOptions(interceptWrites(vfs.NewMem(), func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".pack") {

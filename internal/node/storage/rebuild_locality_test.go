@@ -146,7 +146,6 @@ func TestRebuildRateOfAStudio(t *testing.T) {
 }
 
 func TestBusyStoreSortsSeveralLogSegmentsTogether(t *testing.T) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const segmentSize, flashSize, allocationCount = 1 << 20, 256 << 20, 4
 		s := openStudioStore(t, segmentSize, flashSize, 100, newTimedIDSource)

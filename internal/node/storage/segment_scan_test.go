@@ -19,7 +19,6 @@ func finishScan(scan kv.SegmentScan) (byteCount int64) {
 }
 
 func TestSegmentScanReadsSequentiallyAndResumes(t *testing.T) {
-	t.Parallel()
 	store, disk := openOnHardDisk(t)
 	writeInterleavedBlobs(t, store, 32, 8)
 	require.NoError(t, store.Compact())

@@ -150,7 +150,6 @@ func TestBlockedCallbackDoesNotStallAsynchronousCommits(t *testing.T) {
 }
 
 func TestConcurrentCommitsOnRealFilesystem(t *testing.T) {
-	t.Parallel()
 	store := openRealStore(t)
 	var writers sync.WaitGroup
 	for writer := range 4 {
@@ -171,7 +170,6 @@ func TestConcurrentCommitsOnRealFilesystem(t *testing.T) {
 }
 
 func TestBlockedCallbackDoesNotStallWriters(t *testing.T) {
-	t.Parallel()
 	store := openTestStore(t, newTestOptions(vfs.NewMem(), defaultLimits))
 	mutations := []kv.Mutation{{Key: makeFragmentKey(0), Value: make([]byte, 256<<10)}}
 	isBlocked, release := make(chan struct{}), make(chan struct{})
