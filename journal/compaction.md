@@ -61,3 +61,4 @@ Separate packs for the first, second and further relocations gained 1%, so they 
 ## Limits
 
 The wait blocks the reader of its connection, as the log's backpressure does, and so delays the opens behind it.
+With a hard disk, only writes that will reach it [wait for its compaction](disk-time.md#the-mix-on-an-aged-store).

@@ -11,13 +11,13 @@ Release 0.2.0 had one run, as the cluster of the present client. The limit is 20
 |---|---|---|---|---|---|
 | Migration, MB for each second of disk time | 33 | 140 to 164, in 7 runs | 200 | 160 | 18 to 30% are seeks, for the syncs of packs and serials, the journal and the nodes' probes. A full store has larger packs |
 | Scrub | 28.5 | 183 to 185 | 200 | 170 | A seek for each pack, and the nodes' probes |
-| Idle rebuild, with the target's writes | 4.1 | 21.1, in one run; 18.1 to 19.1 with the 4 MiB steps of a loaded node | 29 | 22 | 485 seeks, of which steps of 7.5 MiB need 210. The others are the ends of an allocation's part of a pack, and the target's syncs |
-| Overwrites at 85% fill: 90% of them to a tenth of the data; uniform | 38; 18 | 68; 20 | | 40 | A uniform load copies 3 bytes for each that it saves, and reads 4 |
+| Idle rebuild, with the target's writes | 4.1 | 21.1, and 20.4 on a busy machine; 18.1 to 19.1 with the 4 MiB steps of a loaded node | 29 | 22 | 485 seeks, of which steps of 7.5 MiB need 210. The others are the ends of an allocation's part of a pack, and the target's syncs |
+| Overwrites at 85% fill: 90% of them to a tenth of the data; uniform | 38; 18 | 67, 68; 20 | | 40 | A uniform load copies 3 bytes for each that it saves, and reads 4 |
 | Cold open of 8 MiB, ms | 242 | 87, 88 | 50 | 100 | Six disks each seek once |
 | Cold open of 48 MiB, ms | 1,191 | 318, 337 | 260 | | |
 
 The overwrites are `BenchmarkOverwritesOnHardDisk`: one store with 16 GiB on the model disk, without a kernel. That omits the write-back and the journal which held release 0.2.0 to 12 MB/s on ext4, and was not repeated on a cluster.
-Its writer is unlimited, and each version refused 23 to 45 of about 110,000 writes, which were repeated.
+Its writer is unlimited, and each version refused 19 to 53 of about 110,000 writes, which were repeated.
 
 ## What each change gained by itself
 
@@ -31,20 +31,20 @@ Its writer is unlimited, and each version refused 23 to 45 of about 110,000 writ
 
 ## The mix
 
-Each node has 42 operations a second: 45% cold opens, 20% saves and 35% stats. Shares are of one disk.
+Each node has 42 operations a second: 45% cold opens, 20% saves and 35% stats. Shares are of one disk of 13 TB at 85% fill.
 
 | Work | Share | Source |
 |---|---|---|
-| Opens | 34 to 42%, of which 25 to 30 points are seeks | Measured |
-| Saves of 14 MB/s, with the compaction of 85% fill | 21%, or 70% if overwrites are uniform | From the rates above |
-| The scrub, once in 14 days | 5 to 6% | From the rates above |
-| A rack's rebuild in 24 hours, at 9 MB/s for each node | 43 to 50% | From the rates above |
-| Sum without a rebuild; with it | 60 to 69%; 103 to 119% | Release 0.2.0 needed about 190% without it |
+| Seeks of opens: files of 200 KiB; 1 MiB; 8 MiB; 48 MiB | 13%; 9%; 4.5%; 2.5% | Counted: one for each member and run. A small new store measured 25 to 30% in all |
+| Transfers of opens, 20 MB/s | 10% | Counted |
+| Saves of 15 MB/s, with their compaction | 22%, or 73% if overwrites are uniform | From the rates above |
+| The scrub, once in 14 days | 6% | From the rates above |
+| **Sum** | **67%,** or 118% | Release 0.2.0 needed about 190% |
+| A rack's rebuild in 24 hours, at 9 MB/s for each node | 55%; it was 108% | From [a studio's rate](rebuild-locality.md) of 16.5, which was 8.3 |
 
-So the mix now fits, and leaves a rack's rebuild about a third of each disk: 26 to 39 hours if its runs are long. The opens are understated, because the store is small:
-neighboring files are often less than a seek apart, so one of 200 KiB took 3.2 seeks and one of 1 MiB 4.1. Six seeks each would add about 8 points.
+So the mix fits unless overwrites are uniform. Beside it, a rack takes 40 hours on saturated disks, and 3 days on disks that are 85% busy.
 
-### Under load
+### The mix on a new store
 
 Three runs on an idle machine with 32 cores, with `-files 1000 -lost 3 -throttle 0.25`, and phases of 30 s. Three empty nodes rebuild from the other seven, each of which then reads 39 to 46 MB/s; a rack in 24 hours needs 54.
 The fixed share stands in for the deadline, which a backlog of 600 MB does not trigger, and it was the limit of the rate. The store was new and nearly empty, so it had no compaction. No operation failed.
@@ -62,21 +62,42 @@ The fixed share stands in for the deadline, which a backlog of 600 MB does not t
 The aims of 150 and 300 ms hold here, but the run is not the aged store at 85% that they are for. Small opens are three to four times slower at their p99 during the rebuild, as in commit 656c6375.
 That was not traced; the 24 MiB that a step brings to a node with three threads are the probable cause.
 
+### The mix on an aged store
+
+`BenchmarkAgedStore` fills ten nodes to 85% with the files of 64 allocations, in a random order, and overwrites half of them while the disks only count. The saves of its mix are overwrites too, 90% of them in a tenth of the files.
+
+With nodes of 1 GiB on an overloaded machine, **the mix did not hold.** Single runs of 20 s, without a rebuild:
+
+| | Every save waits for the hard disk's compaction | Only those of 17 KiB and more do |
+|---|---|---|
+| Disks busy; seeking | 92%; 71% | 86%; 67% |
+| MB/s saved by a node, of 15 | 3.5 | 5.6 |
+| Save of 4 KiB, p50 in ms | 2,027 | 90 |
+| Failed operations, of 8,500 | 213 | 362 |
+
+Much of that is the scale. Packs have 1/256 of the capacity up to 64 GiB, so these had 4 MiB, and each costs about 20 seeks: 38% of a disk for the 10 MB/s that it wrote, against under 1% with packs of 256 MiB.
+And the free space was 11 s of saves, which is about the delay of the retention and the pruning.
+
+The run did show a fault. While a compaction was behind, each save held its connection's reader for 100 ms, so small ones queued for seconds, although they stay on flash. They now pass.
+The price is that this queue no longer slows the large saves, so more of them are refused in an overload.
+
+## Sealed blocks
+
+**Not built.** A code across files would make an open of up to 8 MiB one seek instead of six.
+
+| Option | Share of each disk that it frees, by the table | Cost |
+|---|---|---|
+| Sealed blocks | 22 points of opens, and 13 of a rack's rebuild in 24 hours | A second layout with its own reads, repair and deletion rules. Each compaction recodes across ten nodes and the network |
+| Keeping fragments of up to 44 KiB on flash | 13 points of opens | One threshold, and 300 GB more flash for each node |
+| Time-ordered IDs and large migrations, which were built | 53 points of that rebuild | 60 lines |
+
+The condition for a prototype was that mid-sized opens dominate. They take 23% of a disk, and saves 22 to 73%, which sealed blocks would make dearer.
+A studio whose disks are bound by seeks should first get the higher threshold.
+
 ## What stands in the way
 
-**The rebuild's locality.** The benchmark's writers save in bursts, so an allocation has tens of MB in each pack. In the studio, a node receives 1,300 allocations at once, and a rebuild follows the blob IDs of one.
-A calculation with Zipf 0.99, this mix, and one seek for each writer's part of a migration gives these MB for each second of disk time:
+**Uniform overwrites** reach 20 of the aim of 40. With 85% live and 4% kept free, each saved byte costs 4 written and 4 read, so even without a seek the limit is 25. No order of packs changes that, because no lifetime is predictable.
+Reading only live ranges, which needs an index in each pack, would give at most 29.
+Only reusing dead space in place avoids the copies: 87% of the bytes are in runs of at least 1.4 MB, whose holes could be refilled at 93 MB/s. A hole breaks its frame's checksum, so that needs a new format of packs, and a scrub that consults the index.
 
-| Writers of each allocation | Migrations of 268 MB, as now | 1.6 GB | 8.6 GB |
-|---|---|---|---|
-| 1 | 12.2 | 15.3 | 19.4 |
-| 10 | 9.7 | 11.5 | 13.9 |
-| 1,000 | 8.6 | 8.6 | 9.0 |
-
-At 10, and with a third of each disk, a rack takes 2.7 days. Larger migrations were not built: they gain little with many writers, and free the flash only at their end, so a burst would be refused instead of slowed.
-A node has only about 24 groups, and each has 11 MB in a pack. Packs sorted by group and arrival, and a rebuild that follows a group in that order, would make every step a run. That changes the rebuild's unit from the allocation to the group.
-
-**Seeks of opens.** They are the largest single item, at 25 to 30% of each disk, and more on a large store. Files of 200 KiB and 1 MiB cause most of them, and sealed blocks would remove five of their six.
-That frees about a quarter of each disk, and rebuilds of blocks would be sequential. The order by group is the cheaper step for the rebuild; sealed blocks are the only one for the opens.
-
-**Compaction** reads its victims whole, and keeps them apart. It needs an index in each pack to read only live ranges.
+**The rebuild** reaches 16.5 to 18 of 22 in a studio. Steps of 4 MiB bound it at 21.4.
