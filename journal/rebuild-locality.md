@@ -10,7 +10,7 @@ Nearly every file cost each of six sources a seek.
 
 ## Method
 
-`go test ./internal/node/storage -run RebuildRateOfAStudio -locality -v` saves 48 GiB to one real store on the model disk, in virtual time, at a studio's rate and with its sizes of segments and packs.
+`go test ./internal/node/storage -run RebuildRateOfAStudio -locality -v` saves 48 GiB to one real store on the model disk, in virtual time, at a studio's rate and with the segments, packs and batches of a full node.
 The files have a mean of 1 MB, 1,300 allocations with Zipf's distribution, and 1,000 writers. It then reads all fragments as a source of a loaded rebuild does: in steps of 4 MiB, each after a client's read.
 The rate counts six such sources and the target's migration. With those steps, perfect locality gives 21.4.
 
@@ -30,13 +30,14 @@ With IDs by time, migrations of 1.5 GiB gave 14.4, and those of 4 GiB, which is 
 **Blob IDs begin with the time,** in units of 2 s, so the files of one migration are consecutive for any number of writers. So do the ranges that a [spread](data-allocations.md) allocation reserves.
 No rule reads that time, and a wrong clock only costs locality. Two IDs of the same 2 s still differ in 81 random bits. Two ranges overlap once in 2 million pairs of the same 2 s; the owner refuses the second, whose writer then avoids that location for 10 s.
 
-**A busy store defers its migration** until its closed log has 32 segments, or a sixteenth of the available space of either device. A quiet store, or one that is short of space, migrates at once.
+**A busy store defers its migration** until its closed log has 32 segments, or a sixteenth of the available space of either device, or of the bytes on the hard disk. A quiet store, or one that is short of space, migrates at once.
 Files that are read or deleted within those ten minutes never touch the disk.
 
 ## Wrong guesses
 
 - An earlier calculation rejected large migrations, because they gain little with many writers and free the flash late. The first holds only for IDs by writer.
   The second was no change: a burst already had rounds of several segments, and a round now takes at most a sixteenth of the space.
+- The first rule ignored the size of the store, so a small one under constant load never used its hard disk. `TestPromisesHoldOnTwoDevices` noticed that.
 - The first run had 16 GiB of data, and gave IDs by writer 17.2. With only two migrations, each step finds its files in two places whatever their order. The same error remains in the third row, with six.
 
 ## Not built

@@ -23,8 +23,9 @@ const migrationBatchDivisor = 16
 
 // getMigrationBatchSize returns the bytes of the log that a busy store collects for one round. They count as used space of both devices.
 // The more a round sorts, the longer is each allocation's run on the hard disk: journal/rebuild-locality.md.
+// Batches grow with the store, so that a new one uses its hard disk at once.
 func (s *Store) getMigrationBatchSize() int64 {
-	return min(s.main.getAvailableBytes(), s.bulk.getAvailableBytes()) / migrationBatchDivisor
+	return min(s.main.getAvailableBytes(), s.bulk.getAvailableBytes(), s.bulk.segmentBytes.Load()) / migrationBatchDivisor
 }
 
 // planMigration takes the closed segments of the main device. movableBytes is what this and further migrations can free there.

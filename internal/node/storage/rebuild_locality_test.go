@@ -21,6 +21,7 @@ import (
 const (
 	studioAllocationCount = 1300
 	studioSaveInterval    = time.Second / 84
+	studioStoredBytes     = 11e12
 )
 
 // studioFragmentSizes has one member's bytes of each 100 files, whose mean size is 1 MB.
@@ -98,6 +99,8 @@ func openStudioStore(t *testing.T, segmentSize, flashSize int64, writerCount int
 	filesystem := &smallMainFS{FS: disk, size: flashSize}
 	s := &studioStore{Store: openTestStore(t, newBulkOptions(t, filesystem, limits)), disk: disk, random: rand.New(rand.NewPCG(1, 2))}
 	filesystem.store.Store(s.Store)
+	s.bulk.segmentBytes.Add(studioStoredBytes) // The sizes of segments and batches depend on the stored bytes.
+	s.sampleFreeSpace()
 	for range writerCount {
 		s.writers = append(s.writers, newIDSource(s.random.Uint64))
 	}
@@ -147,15 +150,15 @@ func TestRebuildRateOfAStudio(t *testing.T) {
 
 func TestBusyStoreSortsSeveralLogSegmentsTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const segmentSize, flashSize, allocationCount = 1 << 20, 256 << 20, 4
+		const segmentSize, flashSize, allocationCount = 2 << 20, 256 << 20, 4
 		s := openStudioStore(t, segmentSize, flashSize, 100, newTimedIDSource)
-		for count := 0; s.bulk.segmentBytes.Load() == 0; count++ {
+		for count := 0; s.bulk.segmentBytes.Load() == studioStoredBytes; count++ {
 			require.Less(t, s.main.logBytes.Load(), int64(flashSize/migrationBatchDivisor+3*segmentSize))
 			s.saveFileOfSize(uint64(count%allocationCount), 100<<10)
 		}
 		work := s.measureRebuild()
 		require.Greater(t, work.ReadBytes, int64(flashSize/migrationBatchDivisor*3/4))
-		require.Greater(t, work.ReadBytes/work.ReadSeekCount, int64(segmentSize), "one segment has a quarter of that for each allocation")
+		require.Greater(t, work.ReadBytes/work.ReadSeekCount, int64(segmentSize/2), "one segment has half of that for each allocation")
 
 		s.saveFileOfSize(0, 3*segmentSize)
 		s.saveFileOfSize(0, 100)
