@@ -72,7 +72,7 @@ time_starts local local
 time_mount .snapshots view/.snapshots/inputs --cache-size 0
 time_mount at-snapshot view --at-snapshot inputs
 time_mount restarted view --at-snapshot inputs
-"$ostraka" run --help >/dev/null 2>&1 || exit 0
+[[ $("$ostraka" --help) == *$'\n  run '* ]] || exit 0
 
 printf 'local, ms: '
 print_time tar tar xf pip.tar -C local
