@@ -38,5 +38,14 @@ The first test of that found a wrong time: a copy of a file without a time attri
 
 150 random jobs of 25 calls each published exactly the tree that they had seen. Of 60 jobs that were killed during their publication, 52 had published everything, and 8 nothing.
 200 jobs that waited for one signal then published 400 files into two directories that each had created, in about 2 s and without a failure. That was on loopback, on a busy machine.
-At a round trip of 2 ms, with a load average of 490 on 32 cores, `tar` took 4.2 s and `git clone` 4.0 s in one run of `scripts/bench-farm.sh`. Those are upper bounds.
 A job with 85,000 new files is one version. One with 34,001 new files in an existing directory is refused for its 102,005 conditions, and keeps its output. A condition on a name in all three forms would remove that limit.
+
+`scripts/bench-farm.sh` gave these times at a round trip of 2 ms, on 32 shared cores. Each includes the start of `run` and the publication. The target for `tar` and Git is 3 s, which only the runs on an overloaded machine missed.
+
+| Load average | Empty job, ms | Python import | `tar x` | `git clone` |
+|---|---|---|---|---|
+| 120 | 139 | 917 | 490 | 526 |
+| 180 | 232 | 1,454 | 1,228 | 1,117 |
+| 490; 550 | 507; 507 | 6,903; 3,166 | 4,216; 4,169 | 3,985; 3,457 |
+
+In the first of those runs, the local disk took 79 ms for `tar` and 169 for Git, and 100 jobs with 1 MiB each started and published in 2.1 s.

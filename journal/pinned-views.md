@@ -2,7 +2,7 @@
 
 ## Problem
 
-The start of one render task, a Python import and a library search, made 2,800 quorum reads on a mount of release 0.2.0, and about 1,200 on a mounted snapshot.
+The start of one render task, a Python import and a library search, made 2,800 quorum reads on a mount of release 0.2.0, and about 1,200 on a mounted snapshot when warm.
 Nine such starts a second equal the studio's whole peak. A snapshot cannot change, but it ran through the code for current files: no absent name was kept, each listing was read again, and the kernel cached nothing for more than a second.
 The content cache ended with the process, so each task downloaded its libraries again.
 
@@ -52,10 +52,22 @@ A round trip of 20 ms makes the rounds visible on a busy machine. All three moun
 | Pinned view | 9.8; 9.5 | 356 |
 | With the prefetch | 4.0; 3.9 | 428 |
 
+These times have a round trip of 2 ms, on 32 shared cores with a load average of 100 to 170. Warm figures of the new code are medians of 15 alternating runs. The others come from `scripts/bench-farm.sh`, and three more cold runs.
+
+| Milliseconds | Local disk | `--at-snapshot`: 0.2.0 | Now | `.snapshots`: 0.2.0 | Now |
+|---|---|---|---|---|---|
+| Warm import | 505 | 1,560 to 1,690 | 581 (1.15x) | 17,700 to 20,300 | 644 (1.27x) |
+| Warm library search | 15.5 | 3,700 | 16.6 (1.07x) | 7,200 to 7,500 | 15.6 (1.01x) |
+| Cold import | | 5,700 | 1,000 to 1,150 | 23,600 | 1,090 |
+| Cold library search | | 3,600 | 28 to 65 | 8,000 | 73 |
+
+Single warm runs varied by a factor of 2 to 4, on the local disk too. Two earlier runs, at load averages of 180 to 550, had cold imports of 2,020 and 2,260 ms, and warm ones of 880 to 3,430.
+
 With the bound on nodes lowered to 4,096, `find -size` in a directory of 60,000 files made 55,264 reads instead of 18: each evicted name beyond the first page was read singly, although its page was cached. A lookup now uses that page.
 
 ## What stands in the way
 
-- The times against the local disk need an idle machine: `bin/netdelay -round-trip 2ms scripts/bench-farm.sh`. A warm view makes no request, so only the kernel's FUSE code can differ.
+- No time here is from an idle machine. `bin/netdelay -round-trip 2ms scripts/bench-farm.sh` repeats them.
+- Through `.snapshots`, each open and close is still a request, which leaves the warm import just within 1.3 times the local disk.
 - A listing has no content, so the cold floor is about two rounds for each directory, and one read for each file. A read of several files would need a new query.
 - Each process lists again after its start. Pages could be kept on the disk too, but only for jobs that use the same version.
