@@ -15,7 +15,7 @@ import (
 
 var jobConflictTests = subtests{
 	"JobsWriteOnePath": testJobsWriteOnePath, "JobConflicts": testJobConflicts, "JobsShareDirectories": testJobsShareDirectories,
-	"JobKeepsHiddenFiles": testJobKeepsHiddenFiles,
+	"JobKeepsHiddenFiles": testJobKeepsHiddenFiles, "JobPrefixIsNoDirectory": testJobPrefixIsNoDirectory,
 }
 
 func testJobsWriteOnePath(t *testing.T, f *fixture) {
@@ -108,4 +108,24 @@ func testJobKeepsHiddenFiles(t *testing.T, f *fixture) {
 	f.putFiles(map[string]string{"tree/shown": "", "tree//hidden": "unseen"})
 	require.Contains(t, f.runJob(conflictCode, "rm -r tree").stderr, `"tree//hidden", which a mount cannot show`)
 	require.Len(t, f.listFiles(), 2)
+}
+
+// A file or a link with the name of the prefix, or of a directory above it, would hide the output.
+func testJobPrefixIsNoDirectory(t *testing.T, f *fixture) {
+	for index, suffix := range []string{"", ".rclonelink", "/take", "/take.rclonelink"} {
+		prefix, path := fmt.Sprint("/", index, "/take"), fmt.Sprint(index, suffix)
+		j := startCommand(t, f.newJobCommand(prefix, "echo 1 > frame; "+pauseStep))
+		j.waitForPause()
+		f.PutFile(path, []byte("target"))
+		expected := f.listFiles()
+		outcome := j.finishJob(conflictCode)
+		require.Contains(t, outcome.stderr, fmt.Sprintf("path %q has changed", path))
+		require.FileExists(t, filepath.Join(outcome.OutputDirectory, "frame"))
+
+		outcome = startCommand(t, f.newJobCommand(prefix, "echo started; echo 1 > frame")).waitForJob()
+		require.NotZero(t, outcome.exitCode)
+		require.Contains(t, outcome.stderr, "is a file or a symbolic link, and not a directory")
+		require.NotContains(t, outcome.stdout, "started")
+		require.Equal(t, expected, f.listFiles())
+	}
 }

@@ -55,6 +55,7 @@ type write struct {
 // plan is the difference between the pinned version and what the command has left.
 type plan struct {
 	pinnedVersion uint64
+	prefix        string
 	// writes has each directory before its entries.
 	writes []*write
 	// removals are the outermost entries that have left their stored paths, and removed has each stored file of those.
@@ -90,6 +91,13 @@ func (w *write) mayBeShared() bool {
 // buildMutation returns the operation. Its changes have no content before the upload.
 func (p *plan) buildMutation() *engine.Mutation {
 	m := new(engine.Mutation)
+	// The root and each directory above it are kept directories, whose names no file or link may have taken.
+	for index := 1; index < len(p.prefix); index++ {
+		if path := p.prefix[:index+1]; path[index] == '/' {
+			previous := &pinned.Entry{Entry: history.Entry{Path: path}}
+			(&write{path: path, fileType: fs.ModeDir, previous: previous, isKept: true}).addConditions(m)
+		}
+	}
 	for _, path := range slices.Sorted(maps.Keys(p.removed)) {
 		m.AddCondition(history.Condition{Kind: history.ConditionVersion, Path: path, Version: p.removed[path].File.Version})
 	}

@@ -87,6 +87,9 @@ func (j *job) openView(ctx, lifetime context.Context, e *engine.Engine, caches *
 	default:
 		j.view, err = caches.OpenView(ctx, j.store, j.config.Prefix, p.selectLatestVersion(ctx, state))
 	}
+	if err == nil {
+		err = j.view.CheckPrefix(ctx)
+	}
 	if err != nil {
 		return p.deleteSnapshot, err
 	}

@@ -35,7 +35,7 @@ type scanner struct {
 
 // scanOutput returns how the files that the command has left differ from the pinned version.
 func (j *job) scanOutput(ctx context.Context) (*plan, error) {
-	s := &scanner{job: j, plan: &plan{pinnedVersion: j.view.GetVersion(), removed: map[string]*pinned.Entry{}}}
+	s := &scanner{job: j, plan: &plan{pinnedVersion: j.view.GetVersion(), prefix: j.config.Prefix, removed: map[string]*pinned.Entry{}}}
 	s.upper.overlayPrefix, s.upper.originalModes = j.workspace.overlayPrefix, map[uint64]fs.FileMode{}
 	local, err := s.upper.readFile(j.workspace.getPath(upperName))
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/mount/tree"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
@@ -52,6 +53,22 @@ func (v *View) readEntry(ctx context.Context, directoryPath, name string) (*Entr
 		}
 	}
 	return nil, nil
+}
+
+// CheckPrefix fails if a file or a link hides the root of v, or a directory above it.
+func (v *View) CheckPrefix(ctx context.Context) error {
+	var directoryPath string
+	for name := range strings.SplitSeq(strings.TrimSuffix(v.root.Path, "/"), "/") {
+		if name != "" {
+			if entry, err := v.readEntry(ctx, directoryPath, name); err != nil {
+				return err
+			} else if entry != nil && !entry.Mode.IsDir() {
+				return engine.MakeInvalidError("path %q is a file or a symbolic link, and not a directory", directoryPath+name)
+			}
+		}
+		directoryPath += name + "/"
+	}
+	return nil
 }
 
 // ScanDirectory iterates over the entries that directory shows, and ends after an error.
