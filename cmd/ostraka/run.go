@@ -78,6 +78,10 @@ func runJob(command *cobra.Command, mounted *mount.Config, commandLine []string)
 		if progress != nil {
 			progress.stop()
 		}
+		// An end by a signal tells a scheduler that the output was discarded.
+		if result.Version != 0 || result.OutputDirectory != "" {
+			keepExitCode()
+		}
 		if result.HasRun {
 			printJobResult(command, &result, err)
 		}

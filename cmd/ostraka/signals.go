@@ -21,6 +21,9 @@ const producerSignalDelay = 20 * time.Millisecond
 // deferredSignal is the signal that deferSignals received, or 0.
 var deferredSignal atomic.Int32
 
+// isExitCodeKept means that keepExitCode was called.
+var isExitCodeKept atomic.Bool
+
 // cancelOnSignal returns a context that SIGINT, SIGTERM or a closed terminal cancels, for a command that must clean up.
 // A second signal, after duplicateSignalInterval, ends the process at once.
 func cancelOnSignal(parent context.Context) (context.Context, context.CancelFunc) {
@@ -44,8 +47,14 @@ func listTerminationSignals() []os.Signal {
 	return slices.DeleteFunc([]os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}, signal.Ignored)
 }
 
+// keepExitCode makes the process end with its exit code, despite an earlier or later termination signal.
+func keepExitCode() {
+	isExitCodeKept.Store(true)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGHUP, os.Interrupt)
+}
+
 func raiseDeferredSignal() {
-	if received := syscall.Signal(deferredSignal.Load()); received != 0 {
+	if received := syscall.Signal(deferredSignal.Load()); received != 0 && !isExitCodeKept.Load() {
 		signal.Reset(received)
 		_ = syscall.Kill(os.Getpid(), received)
 		time.Sleep(time.Second) // Another thread may receive it.

@@ -4,6 +4,7 @@ package farms
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/client"
 )
@@ -20,6 +22,7 @@ import (
 var jobFailureTests = subtests{
 	"FailedJob": testFailedJob, "StoppedRun": testStoppedRun, "LeftoverProcesses": testLeftoverProcesses, "RefusedJob": testRefusedJob,
 	"JobOutlastsRetention": testJobOutlastsRetention, "JobMissesInput": testJobMissesInput, "KilledPublication": testKilledPublication,
+	"SignalAfterCommit": testSignalAfterCommit,
 }
 
 func testFailedJob(t *testing.T, f *fixture) {
@@ -32,6 +35,26 @@ func testFailedJob(t *testing.T, f *fixture) {
 	require.Equal(t, 127, result.ExitCode, result.Stderr)
 	require.Equal(t, expected, f.listFiles())
 	require.Empty(t, f.listWorkspaces())
+}
+
+// A full standard output blocks the process between its commit and its exit.
+func testSignalAfterCommit(t *testing.T, f *fixture) {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	pipeSize, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+	require.NoError(t, err)
+	_, err = writer.Write(make([]byte, pipeSize))
+	require.NoError(t, err)
+	command := f.newJobCommand("", "echo 1 > frame")
+	command.Stdout = writer
+	require.NoError(t, command.Start())
+	require.NoError(t, writer.Close())
+	waitUntil(t, func() bool { return len(f.listFiles()) > 0 })
+	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+	_, err = io.Copy(io.Discard, reader)
+	require.NoError(t, err)
+	require.NoError(t, command.Wait())
 }
 
 func testStoppedRun(t *testing.T, f *fixture) {
