@@ -53,3 +53,4 @@ Each report is by someone who did not write the code, and tried to break it on r
 | [last-fixes](last-fixes.md) | An attempt to break the last fixes of handovers and pruning |
 | [one-round-saves](one-round-saves.md) | An attempt to break saves in one round, idle ballots, and the upgrade to format 5 |
 | [threaded-mounts](threaded-mounts.md) | An attempt to break the mount's threads, unlocks and path reads |
+| [jobs-and-views](jobs-and-views.md) | An attempt to break `run`, pinned views, and the assumed lookups of a mount |
