@@ -69,6 +69,7 @@ The first refusal had an unknown outcome, which came from the data group's own c
 ## Checks
 
 The simulator runs the product's relocation under all faults, and requires after each batch that no referenced blob is deleted, and at rest that no other remains. It then reads each blob by its earlier ID.
+Of 2,200 further schedules, one failed, because the simulator's check of confirmations knew only an operation's first copy.
 `test/mutants/relocation_catalog_test.go` has seven mutants. The model in `test/model/spreading` starts a relocation from a local blob, a remote one, or another relocation's copy.
 
 A small spread save of over 100 ms panicked after a rebase, because it built its own base tracker, which had gained a channel meanwhile. The first implementation had the same defect. There is now one constructor.

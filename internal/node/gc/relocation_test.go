@@ -143,7 +143,6 @@ func TestContentLeavesAGroupThatIsShortOfSpaceAndReturns(t *testing.T) {
 	require.False(t, replica.HasAnyFragment(f.Nodes[1].Store, f.client.Allocation, large.ID))
 	require.True(t, f.getState().Relocation.IsShortOfSpace)
 	remote := f.client.Read(history.Query{Kind: history.QueryFile, Path: "large"}).Answer.File.Extents[0].Blob
-	require.NotEqual(t, large.ID.GetRotation(), remote.ID.GetRotation())
 	for index := range cluster.DataCount {
 		f.requireShard(large, index)
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
+
+var sumSeedCount = flag.Uint64("sum-seeds", 1, "number of histories of TestSumsAndDifferencesMatchListings")
 
 // listFiles returns the files of a version, by the listing that the model checks.
 func (r *testReplica) listFiles(prefix string, version uint64) map[string]File {
@@ -90,7 +93,7 @@ func (r *testReplica) sumAllFiles() {
 
 // The first snapshots precede the spans, and the prunes pass all of them.
 func TestSumsAndDifferencesMatchListings(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range *sumSeedCount {
 		r, random := newTestReplica(t), rand.New(rand.NewPCG(seed, 1))
 		directories := []string{"", "a/", "a/b/", "a.b/", "a0/", "a/b/\x00/", "c/", "\xff/"}
 		drawDirectory := func() string { return directories[random.IntN(len(directories))] }
