@@ -20,6 +20,9 @@ func (f *fileSystem) loadPinnedRoot(ctx context.Context, options *fuse.MountOpti
 		store := f.caches.MakeStore(f.lifetime, f.engine.NewHandle(f.config.Allocation), allocation.ID, f.config.Timeout)
 		view, err = f.caches.OpenSelectedView(ctx, store, f.config.Prefix, *f.config.Pin)
 	}
+	if err == nil {
+		err = view.CheckPrefix(ctx)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("mount %q: %w", f.config.Allocation, err)
 	}

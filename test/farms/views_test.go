@@ -193,7 +193,10 @@ func (f *fixture) requireRefusedMount(expectedCode int, expectedMessage string, 
 	require.Contains(f.T, result.Stderr, expectedMessage)
 }
 
-func testInvalidVersions(_ *testing.T, f *fixture) {
+func testInvalidVersions(t *testing.T, f *fixture) {
+	f.putFiles(map[string]string{"link.rclonelink": "target"})
+	result := f.Cluster.Run("mount", f.GetName()+"/link", t.TempDir(), "--cache-dir", f.cacheDirectory, "--at-version=latest")
+	require.Contains(t, result.Stderr, "is a file or a symbolic link")
 	f.requireRefusedMount(6, "version 1000", "--at-version=1000")
 	f.requireRefusedMount(6, `snapshot "absent"`, "--at-snapshot=absent")
 	f.requireRefusedMount(2, "expected a decimal number", "--at-version=")
