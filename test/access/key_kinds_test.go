@@ -214,6 +214,9 @@ func checkBadGrantsAreRefused(t *testing.T, c *clustertest.Cluster, _ *client.Al
 		require.Contains(t, c.Run(strings.Fields(commandLine)...).Stderr, expected, commandLine)
 	}
 	require.NotContains(t, c.Run("key", "revoke", "--", c.GetManifest().SecretKey).Stderr, c.GetManifest().SecretKey)
-	require.Contains(t, c.MustRun("__complete", "role", "delete", "ed"), "editors")
+	// A completion is empty if its lookup exceeds a timeout of 2 s.
+	harness.WaitUntilTrue(t, "the role's name is completed", func() bool {
+		return strings.Contains(c.MustRun("__complete", "role", "delete", "ed"), "editors")
+	})
 	require.Contains(t, c.MustRun("role", "grant", "editors", "--remove=refusals,show-*"), "none")
 }

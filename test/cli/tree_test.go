@@ -200,7 +200,15 @@ func checkCompletion(t *testing.T, c *clustertest.Cluster, allocation *client.Al
 	for _, path := range []string{"shots/a", "scene", "s$(id)", "other"} {
 		harness.PutFile(t, allocation, path, nil)
 	}
-	require.Equal(t, "completion/\n:6\n", c.MustRun("__complete", "get", "compl"))
-	require.Equal(t, "completion/scene\ncompletion/shots/\n:6\n", c.MustRun("__complete", "put", "local", "completion/s"))
+	// A completion has only its directive if its lookup exceeds a timeout of 2 s.
+	runCompletion := func(arguments ...string) (output string) {
+		harness.WaitUntilTrue(t, "the completion has a candidate", func() bool {
+			output = c.MustRun(append([]string{"__complete"}, arguments...)...)
+			return !strings.HasPrefix(output, ":")
+		})
+		return output
+	}
+	require.Equal(t, "completion/\n:6\n", runCompletion("get", "compl"))
+	require.Equal(t, "completion/scene\ncompletion/shots/\n:6\n", runCompletion("put", "local", "completion/s"))
 	require.Contains(t, c.MustRun("completion", "bash"), "__complete")
 }
