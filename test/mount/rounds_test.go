@@ -112,7 +112,8 @@ func TestRounds(t *testing.T) {
 		startedAt := time.Now()
 		counts := meter.Measure(operation)
 		t.Logf("%s: %v", name, counts)
-		require.LessOrEqual(t, countRounds(counts), expected+roundsPerSecond*int(time.Since(startedAt).Seconds()), "%s: %v", name, counts)
+		maxRoundCount := expected + counts.TimedOutRoundCount + roundsPerSecond*int(time.Since(startedAt).Seconds())
+		require.LessOrEqual(t, countRounds(counts), maxRoundCount, "%s: %v", name, counts)
 		return counts
 	}
 	requireRounds := func(name string, expected int, operation func()) traffic.Counts {

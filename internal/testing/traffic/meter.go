@@ -34,6 +34,8 @@ const (
 type Counts struct {
 	// RoundCount is the number of round trips that the operation waited for, one after another.
 	RoundCount int
+	// TimedOutRoundCount is the number of those that maxHoldTime has ended. Each may have split one round into two.
+	TimedOutRoundCount int
 	// RequestCount includes the requests that have no reply, and those to gateways.
 	RequestCount int
 	// RequestCounts is RequestCount by wire.Message.Name, such as "read" or "fetch_fragments".
@@ -101,7 +103,7 @@ func (m *Meter) Measure(operation func()) Counts {
 
 func (m *Meter) deliverRounds(current *measurement) {
 	for isLast := false; !isLast; {
-		m.waitForRound(current)
+		hasTimedOut := m.waitForRound(current)
 		m.mutex.Lock()
 		replies, names := current.heldReplies, map[string]bool{}
 		current.heldReplies, isLast = nil, current.isFinished
@@ -112,6 +114,9 @@ func (m *Meter) deliverRounds(current *measurement) {
 			m.current = nil
 		} else {
 			current.counts.RoundCount++
+			if hasTimedOut {
+				current.counts.TimedOutRoundCount++
+			}
 			current.counts.Rounds = append(current.counts.Rounds, slices.Sorted(maps.Keys(names)))
 		}
 		m.mutex.Unlock()
@@ -123,7 +128,7 @@ func (m *Meter) deliverRounds(current *measurement) {
 
 // waitForRound returns when the client can proceed only by the held replies, or the operation has ended.
 // Two consecutive samples must agree, because work that passes through the kernel, as that of a mount, has no running goroutine.
-func (m *Meter) waitForRound(current *measurement) {
+func (m *Meter) waitForRound(current *measurement) (hasTimedOut bool) {
 	heldSince, stacks := time.Now(), make([]byte, 1<<20)
 	for idleCount := 0; idleCount < 2; {
 		time.Sleep(pollInterval)
@@ -135,13 +140,14 @@ func (m *Meter) waitForRound(current *measurement) {
 		case !hasWork:
 			heldSince, idleCount = time.Now(), 0
 		case time.Since(heldSince) > maxHoldTime:
-			return
+			return true
 		case isAnswered && isProcessIdle(&stacks) && m.getRequestCount(current) == requestCount:
 			idleCount++
 		default:
 			idleCount = 0
 		}
 	}
+	return false
 }
 
 func (m *Meter) getRequestCount(current *measurement) int {
