@@ -4,10 +4,12 @@
 #
 # usage: bench-busy-allocation.sh
 # The nodes share NODE_CORES, the gateways GATEWAY_CORES, and the clients CLIENT_CORES. Needs jq and taskset.
+# All clients are in one process, which needs 16 descriptors for each.
 set -euo pipefail
-: "${OSTRAKA:=ostraka}" "${PORT_BASE:=19000}" "${CLIENT_COUNT:=2400}" "${RATE:=1500}" "${OVERLOAD_RATE:=8000}"
+: "${OSTRAKA:=ostraka}" "${PORT_BASE:=19000}" "${CLIENT_COUNT:=1000}" "${RATE:=1500}" "${OVERLOAD_RATE:=12000}"
 : "${NODE_CORES:=0-3}" "${GATEWAY_CORES:=4-7}" "${CLIENT_CORES:=8-$(($(nproc) - 1))}"
 
+(($(ulimit -Hn) >= 16 * CLIENT_COUNT)) || { echo "the descriptor limit $(ulimit -Hn) is too low for CLIENT_COUNT=$CLIENT_COUNT" >&2 && exit 1; }
 directory=$(mktemp -d)
 trap '"$OSTRAKA" dev down --dir "$directory" >/dev/null 2>&1; rm -rf "$directory"' EXIT
 "$OSTRAKA" dev up --detach --dir "$directory" --gateways 2 --port-base "$PORT_BASE" >/dev/null

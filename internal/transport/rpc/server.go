@@ -20,7 +20,8 @@ import (
 const (
 	// defaultServerIdleTimeout exceeds that of a pool, so the client normally closes first.
 	defaultServerIdleTimeout = 5 * time.Minute
-	defaultMaxConnections    = 32 << 10
+	// defaultMaxConnections lets 40,000 mounts use one allocation, each with its three traffic classes. An idle one takes about 20 KiB.
+	defaultMaxConnections = 128 << 10
 	// drainTimeout is what a hung client adds to a shutdown.
 	drainTimeout = time.Second
 )
