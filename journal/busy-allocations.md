@@ -27,7 +27,8 @@ Counting its requests by kind, sender and displacement showed why. Each rule was
 - **Homes.** A new home has a tenure, in which only its silence costs it the ballot. That silence doubles with each takeover, so it soon exceeds the rounds, whatever they are.
   Candidates are totally ordered, and a home that prepares again is a candidate again. So split promises end without a timeout.
 - **Go clients** get no ballot while a home is at work, and ask for none without a quorum.
-- **Evidence expires.** Reports of delay count for 3 s, and a displacement for 0.5 s of transit.
+- **Evidence expires.** A home's report of starvation counts for 1 s, the next home's report for 3 s, and a displacement for 0.5 s of transit.
+- **A home reports no congestion while the members report load.** At full size, the backlog made origins stage their small files, which costs the members more requests.
 
 No safety rule changes: a member may refuse any `Prepare`, and delay any answer.
 
@@ -43,7 +44,18 @@ No safety rule changes: a member may refuse any `Prepare`, and delay any answer.
 | The tenure, no burst of fragments, and no ballot for a client without a quorum | None fails, and writes are late for 5 s | 1,668 |
 | Backoffs, and the next gateway before a member | None fails, and none is late after 2 s | 716 |
 
-The tests in `sim/busy_allocation_test.go` have a quarter of the clients and of the CPU.
+The tests in `sim/busy_allocation_test.go` have a quarter of the clients and of the CPU. At that size, each rule was then removed by itself. These are three seeds, for 8 s from the fault, with about 4,000 calls.
+
+| Without | Four members pause: failed or refused | The home pauses: over 1 s or refused |
+|---|---|---|
+| Nothing | 0; 0; 0 | 30 to 75 |
+| The readers' waiting | 2,576 to 2,649, and no recovery | 37 to 691 |
+| The tenure | 0; 145; 547 | 30 to 75 |
+| The new timer for fragments | 257 to 460 | 55 to 91 |
+| A client's wait for a quorum | 32 to 143 | 30 to 75 |
+| The probes' backoff | 0; 0; 0 | 34 to 211 |
+
+The backoff of pings and the rule on congestion have no measurement, because the simulator has neither pings nor an engine that stages on demand.
 
 ## What failed
 
@@ -60,4 +72,7 @@ The tests in `sim/busy_allocation_test.go` have a quarter of the clients and of 
 
 - If a home fails within its tenure, the next takeover waits 250 ms instead of 30, and up to 2 s after repeated takeovers.
 - Each client finds a new home by itself: by a read, or by a detour through the old one. Its first write there is refused once, to date it.
+- The backlog of a stall queues at the home, which then looks starved. With 60 ms of jitter, that often costs one more contested takeover after the tenure: about 110 late writes with evidence of up to 3 s, and 2 in the one seed that was traced with 1 s.
+- With round trips of 200 ms, a new client's false suspicion now outranks a home that is still preparing. In 1 of 8 seeds of `TestGoClientsDoNotPreemptHomeWithSlowRounds`, the slowest write took 4.4 s instead of 2.6.
+- A member's limit on connections is now 131,072, for three of each of 40,000 clients. An idle one takes about 20 KiB, measured with 500. No test has that many.
 - A gateway that its own allocation saturates passes the ballot to the next one, and gets it back after that one's tenure.

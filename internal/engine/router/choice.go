@@ -97,7 +97,7 @@ func (w *routedWrite) findUsableHome(hint *holderHint, now time.Duration, prefer
 			first, chosen.home = home, home
 		}
 		// Members that name a holder in spite of a displacement are protecting its tenure.
-		if delay, isRecent := r.getDelay(first, now); delay < minStarvedDelay || !isRecent || first == w.protectedHome {
+		if delay, age := r.getDelay(first, now); delay < minStarvedDelay || age >= delayLifetime || first == w.protectedHome {
 			break
 		}
 		if home != first {
@@ -113,12 +113,12 @@ func (r *Router) avoidStarvedHome(chosen route, next wire.Home, now time.Duratio
 	if next.Gateway == 0 {
 		return chosen
 	}
-	delay, _ := r.getDelay(chosen.home, now)
-	nextDelay, isRecent := r.getDelay(next, now)
-	if !isRecent {
+	delay, age := r.getDelay(chosen.home, now)
+	nextDelay, nextAge := r.getDelay(next, now)
+	if nextAge >= delayLifetime {
 		r.probeHome(next)
 	}
-	if !isRecent || delay < starvedFactor*nextDelay {
+	if age >= starvationLifetime || nextAge >= delayLifetime || delay < starvedFactor*nextDelay {
 		return chosen
 	}
 	if chosen.home != r.config.Self {

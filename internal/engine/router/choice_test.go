@@ -169,7 +169,7 @@ func TestOutdatedDelayDisplacesNoHome(t *testing.T) {
 	b.gateways[0].delay = minStarvedDelay
 	for range 5 {
 		b.requireCommit()
-		b.clock.Advance(delayLifetime)
+		b.clock.Advance(starvationLifetime)
 	}
 	b.requireRequestCounts(5, 0, 0)
 }

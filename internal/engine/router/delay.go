@@ -17,6 +17,8 @@ const (
 	queueDivisor = 8
 	// delayLifetime is the age up to which a report is evidence for that.
 	delayLifetime = 3 * time.Second
+	// starvationLifetime applies to the report of the starved home. It ends within the tenure of a new home, whose first backlog queues.
+	starvationLifetime = time.Second
 	// delayTickCount is the number of ticks that the moving average spans.
 	delayTickCount = 32
 )
@@ -65,17 +67,17 @@ func (r *Router) recordActivity(now time.Duration) {
 	}
 }
 
-// getDelay returns the last report of home.
-func (r *Router) getDelay(home wire.Home, now time.Duration) (delay time.Duration, isRecent bool) {
+// getDelay returns the last report of home, and its age.
+func (r *Router) getDelay(home wire.Home, now time.Duration) (delay, age time.Duration) {
 	if home == r.config.Self {
-		return r.delay.getDelay(), true
+		return r.delay.getDelay(), 0
 	}
 	reporter := r.getPeer(home)
 	delay = time.Duration(reporter.delay.Load())
 	if home.Gateway != 0 {
 		delay = max(delay, r.config.GatewayLoad.GetRankedReport([]cluster.GatewayID{home.Gateway}, 1, now).Delay/queueDivisor)
 	}
-	return delay, int64(now) < reporter.delayExpiresAt.Load()
+	return delay, now - time.Duration(reporter.repliedAt.Load())
 }
 
 // GetSchedulingDelay returns the value that this gateway reports to origins.

@@ -31,9 +31,9 @@ type peer struct {
 	replyCount atomic.Uint64
 	// hungAt is 0 while the home is not suspected. From that elapsed time, an overload no longer explains its silence.
 	hungAt atomic.Int64
-	// delay is the scheduling delay that the home last reported.
-	delay, delayExpiresAt atomic.Int64
-	clock                 homeClock
+	// delay is the scheduling delay that the home last reported, at the elapsed time repliedAt.
+	delay, repliedAt atomic.Int64
+	clock            homeClock
 
 	mutex       sync.Mutex
 	isProbing   bool
@@ -45,7 +45,9 @@ type peer struct {
 func (r *Router) getPeer(home wire.Home) *peer {
 	stored, isFound := r.peers.Load(home)
 	if !isFound {
-		stored, _ = r.peers.LoadOrStore(home, new(peer))
+		created := new(peer)
+		created.repliedAt.Store(int64(-delayLifetime))
+		stored, _ = r.peers.LoadOrStore(home, created)
 	}
 	return stored.(*peer)
 }
@@ -60,7 +62,7 @@ func (p *peer) isHung(now time.Duration) bool {
 func (p *peer) markSuspected(hungAt time.Duration) { p.hungAt.CompareAndSwap(0, int64(max(hungAt, 1))) }
 
 func (p *peer) recordReply(state wire.HomeState, now time.Duration) {
-	p.delayExpiresAt.Store(int64(now + delayLifetime))
+	p.repliedAt.Store(int64(now))
 	p.replyCount.Add(1)
 	p.delay.Store(int64(state.Delay))
 	p.hungAt.Store(0)

@@ -20,7 +20,7 @@ import (
 const (
 	// defaultServerIdleTimeout exceeds that of a pool, so the client normally closes first.
 	defaultServerIdleTimeout = 5 * time.Minute
-	// defaultMaxConnections lets 40,000 mounts use one allocation, each with its three traffic classes. An idle one takes about 20 KiB.
+	// defaultMaxConnections lets 40,000 mounts use one allocation, each with its three traffic classes. Each takes 20 to 50 KiB.
 	defaultMaxConnections = 128 << 10
 	// drainTimeout is what a hung client adds to a shutdown.
 	drainTimeout = time.Second
