@@ -57,6 +57,22 @@ The tests in `sim/busy_allocation_test.go` have a quarter of the clients and of 
 
 The backoff of pings and the rule on congestion have no measurement, because the simulator has neither pings nor an engine that stages on demand.
 
+## Real processes
+
+`scripts/bench-busy-allocation.sh` on an idle machine with 32 cores: 1,000 Go clients in one allocation, 10 nodes on 4 cores, fsync and TLS on. The run before the change lies between two runs after it.
+Those had reports of starvation that lasted 3 s. The windows are 3 s long, and a call times out after 10 s.
+
+| Window | Before: op/s; p99 of opens; of saves; errors | After, two runs |
+|---|---|---|
+| 1,500 op/s | 1,505; 4 ms; 5 ms; 0 | 1,491 to 1,525; 4 to 6 ms; 6 to 8 ms; 0 |
+| 12,000 op/s, the second window | 7,403; 6.6 s; 7.7 s; 60 | 9,641 to 9,818; 0.8 to 1.0 s; 4.1 to 4.3 s; 0 |
+| 3 to 6 s after the load has fallen | 3,451; 545 ms; 10 s; 23 | 1,487 to 1,517; 2 ms; 5 ms; 0 |
+| 0 to 3 s after a pause of four nodes | 1,076; 5.8 s; 8.1 s; 0 | 1,821 to 1,860; 0.4 s; 1.0 to 1.1 s; 0 |
+| 3 to 6 s after it | 999; 3.6 s; 4.9 s; 0 | 1,503 to 1,510; 3 to 4 ms; 7 to 13 ms; 0 |
+| Errors in all windows | 452 | 0 |
+
+A first attempt with 2,400 clients failed 40% of the calls of both builds at any load. Their one process would need more than that machine's 20,000 descriptors, which I take for the cause. The script now checks the limit.
+
 ## What failed
 
 - **A tenure alone made it worse for a saturated home:** that home regained its ballot by its higher ID, or with a write from its backlog, and then had a tenure itself. 370 to 690 calls were late in 4 of 5 seeds.

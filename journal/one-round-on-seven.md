@@ -56,6 +56,17 @@ Width 3 gains up to a fifth at 4 KiB, and costs 10 to 16% at 64 KiB. The target 
 The last two rows are worse than that release, and so was their p99 in two runs: 43 and 55 ms against 14 to 18 in the studio mix, and 133 and 223 against 35 to 66 in one bucket.
 They ran right after the PUTs of 64 KiB on the same cluster. I have not separated the width's share from that of the store's and the transport's changes.
 
+**With a new cluster for each workload, that regression is absent.** These are three alternating runs of 4 s, on a later commit, so either the earlier PUTs or a change since explains it. The last column uses width 3 only beside an absent member.
+
+| op/s; CPU of the machine for each, in µs | Release 0.2.0 | Later commit | Without width 3 |
+|---|---|---|---|
+| PUT of 4 KiB into one bucket | 18,000; 21,200; 20,000 (546 to 639) | 21,400; 21,000; 20,800 (547 to 563) | 21,300; 20,600; 20,800 |
+| PUT of 4 KiB | 12,900; 14,000; 12,900 (1,227 to 1,341) | 14,600; 14,800; 15,400 (1,152 to 1,237) | |
+| Studio mix | 29,000; 29,300; 26,800 (635 to 684) | 29,300; 29,100; 29,800 (640 to 652) | 27,700; 28,800; 28,500 |
+
+The medians are 1.05, 1.15 and 1.01 times the release's, so 1.5 stays missed, and the width is not the cause. A profile of the studio mix, on a loaded machine, has no large item: the gateway has 30% of the servers' CPU, and the nodes' system calls 24%.
+The nodes' handlers have 28%, of which `Accept` is half and reads under a third. A third less would need fewer members or messages for each operation.
+
 ## Base versions
 
 A write conflicts with each save that was not acknowledged when it began. The bound on that has slack for one old disk, so five members must lack a batch that seven decide.

@@ -1,6 +1,6 @@
 # An allocation with thousands of clients did not recover from a stall
 
-Status: fixed in the simulator. No answer was wrong. [busy-allocations.md](../busy-allocations.md) has the causes and the fix; this page has the attempts before it.
+Status: fixed, in the simulator and with 1,000 clients on one machine. No answer was wrong. [busy-allocations.md](../busy-allocations.md) has the causes and the fix; this page has the attempts before it.
 
 **How it showed.** At full size, the calls of the busiest allocation, with 2,400 clients, kept failing while the load stayed, and its members received about 100,000 `Prepare` a second.
 
