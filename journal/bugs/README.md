@@ -490,3 +490,4 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An editor outside the PID namespace that forked during its save replaced another](mount-hidden-editor-forks.md)
 - [Uploads without a write quorum were once refused after 8 s](refusal-after-eight-seconds.md)
 - Open: [A mount of a linked prefix hides its saves](open-mount-of-linked-prefix-hides-saves.md)
+- Open: [The busiest allocations fail at 40,000 op/s, and drain slowly](open-busy-allocation-drains-slowly.md)
