@@ -42,7 +42,7 @@ Each node has 42 operations a second: 45% cold opens, 20% saves and 35% stats. S
 | **Sum** | **67%,** or 118% | Release 0.2.0 needed about 190% |
 | A rack's rebuild in 24 hours, at 9 MB/s for each node | 55%; it was 108% | From [a studio's rate](rebuild-locality.md) of 16.5, which was 8.3 |
 
-So the mix fits unless overwrites are uniform. Beside it, a rack takes 40 hours on saturated disks, and 3 days on disks that are 85% busy.
+So by these rates the mix fits, unless overwrites are uniform. Beside it, a rack takes 40 hours on saturated disks, and 3 days on disks that are 85% busy.
 
 ### The mix on a new store
 
@@ -65,6 +65,21 @@ That was not traced; the 24 MiB that a step brings to a node with three threads 
 ### The mix on an aged store
 
 `BenchmarkAgedStore` fills ten nodes to 85% with the files of 64 allocations, in a random order, and overwrites half of them while the disks only count. The saves of its mix are overwrites too, 90% of them in a tenth of the files.
+
+Single runs on 32 idle cores, with nodes of 4 GiB, `-throttle 0.25`, phases of 15 s, and **the flash on a tmpfs.** The nodes saved 13 MB/s each, and 10 in the fourth row. The p99 values have only 136 to 300 samples.
+
+| Fill; nodes in rebuild | Disks busy; seeking | Foreground; repair; compaction | MB/s at a target | Open of 1 MiB, p50; p99 ms | Of 8 MiB | Failures |
+|---|---|---|---|---|---|---|
+| 85%; 0 | 87%; 53% | 48%; 0; 41% | | 68; 161 | 90; 248 | 0 |
+| 85%; 0, again | 80%; 51% | 47%; 0; 35% | | 63; 160 | 82; 228 | 0 |
+| 85%; 1 | 93%; 58% | 50%; 7%; 36% | 10.4 | 127; 288 | 150; 660 | 0 |
+| 85%; 3 | 98%; 64% | 65%; 8%; 25% | 4.5 | 804; 2,188 | 1,147; 6,195 | 50 |
+| 75%; 0 | 56%; 37% | 41%; 0; 18% | | 31; 74 | 47; 103 | 0 |
+| 75%; 1 | 66%; 44% | 44%; 12%; 13% | 15.3 | 36; 134 | 50; 158 | 0 |
+
+**At 85% the aims of 150 and 300 ms are missed, and at 75% they are met.** Compaction makes the difference: it takes 35 to 41% of each disk, and not the 22% of the table above.
+These packs have 16 MiB, whose syncs cost up to 20 points by the estimate below, and the store is too small for large migrations. A run with packs of full size needs 640 GiB of disks, and was not made.
+Three rebuilds put all reads on seven disks, which is more than the loss of a rack does. They saturate those, and saves are refused.
 
 With nodes of 1 GiB on an overloaded machine, **the mix did not hold.** Single runs of 20 s, without a rebuild:
 

@@ -25,7 +25,7 @@ MB restored for each second of disk time, with 256 GiB of flash:
 | 8 GiB | By writer | 13.5 | 13.0 |
 | **8 GiB** | **By time** | **17.9** | **16.5** |
 
-With IDs by time, migrations of 1.5 GiB gave 14.4, and those of 4 GiB, which is 64 GiB of flash, 16.4. Those two runs had 6 and 16 GiB of data.
+With IDs by time, 64 GiB of flash, which allow migrations of 4 GiB, gave 15.8 and 14.4.
 
 **Blob IDs begin with the time,** in units of 2 s, so the files of one migration are consecutive for any number of writers. So do the ranges that a [spread](data-allocations.md) allocation reserves.
 No rule reads that time, and a wrong clock only costs locality. Two IDs of the same 2 s still differ in 81 random bits. Two ranges overlap once in 2 million pairs of the same 2 s; the owner refuses the second, whose writer then avoids that location for 10 s.
