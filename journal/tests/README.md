@@ -56,3 +56,4 @@ Each report is by someone who did not write the code, and tried to break it on r
 | [jobs-and-views](jobs-and-views.md) | An attempt to break `run`, pinned views, and the assumed lookups of a mount |
 | [relocation-frames-conflicts](relocation-frames-conflicts.md) | An attempt to break relocation, frames in two rounds and the base rule of format 5 |
 | [access-rights](access-rights.md) | A short check of roles, patterns, prefix grants and expiry through each interface |
+| [second-reading-of-frames-and-relocation](second-reading-of-frames-and-relocation.md) | A reading of the tests that changed with frames, dated commits and relocation |
