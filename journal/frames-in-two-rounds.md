@@ -79,5 +79,6 @@ Under `test/netdelay -round-trip 100ms` with Reno, in round trips, from single r
 One connection is faster than both peers in each cell. With 16, GET has 0.69 to 0.83 of SeaweedFS's rate, and with four gateways 0.83 to 0.94.
 A profile of the gateway has system calls at 43%, AES at 23%, copies at 11%, and checksums and decoding at 7%. SeaweedFS encrypts nothing between its processes, so what stands in the way is TLS in user space.
 
-**The last row is unexplained.** Those workloads ran last, and then no system finished one PUT of 64 MiB in its 2 s, so the virtual disk was probably throttled. But the earlier build was not affected as early.
-On a busy machine, two alternating runs showed no loss: 106 and 184 before against 97 and 206 for 1 MiB, and 48 and 184 against 128 and 400 for 8 MiB. The nodes wrote 1.70 times the content. It needs a run on an idle machine.
+**The last row is no regression.** Those workloads ran last, and then no system finished one PUT of 64 MiB in its 2 s, so the virtual disk was probably throttled. But the earlier build was not affected as early.
+On a busy machine, two alternating runs showed no loss: 106 and 184 before against 97 and 206 for 1 MiB, and 48 and 184 against 128 and 400 for 8 MiB. The nodes wrote 1.70 times the content.
+Three later alternating runs on an idle machine, each of 3 s on a new cluster, had 647 to 747 MiB/s before and 656 to 696 after for 1 MiB, and 816 to 955 against 813 to 837 for 8 MiB. The peers were not repeated.

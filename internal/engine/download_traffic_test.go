@@ -40,10 +40,10 @@ func TestRoundsAndBytesOfFramesAndRanges(t *testing.T) {
 		})
 	}
 	open := meter.Measure(func() { f.RequireFile("frame", content) })
-	require.Equal(t, 2, open.RoundCount, open)
+	require.InDelta(t, 2, open.RoundCount, float64(open.TimedOutRoundCount), open)
 	require.InEpsilon(t, frameSize, open.ReceivedBytes, 0.01, open)
 	ranges := readRanges()
-	require.Equal(t, rangeCount, ranges.RoundCount, ranges)
+	require.InDelta(t, rangeCount, ranges.RoundCount, float64(ranges.TimedOutRoundCount), ranges)
 	require.InEpsilon(t, rangeCount*rangeSize, ranges.ReceivedBytes, 0.01, ranges)
 
 	requireRoundsOfOneStripe(t, f)

@@ -64,3 +64,7 @@ The most likely come first.
 
 `requireFrameRounds` and `measureFewestRounds` take the best of 20 and 30 samples. They tolerate stalls, and would miss a regression in only some saves.
 No dependence on map order was found. The other new tests use virtual time, scale their bound with the elapsed time, or wait for a condition.
+
+## Afterwards
+
+The author of neither these tests nor this reading applied items 2 and 3 on the documents, and the fix for `checkTopNamesALoopingClient`. `TestRoundsAndBytesOfFramesAndRanges` now allows for timed-out rounds, like `TestRounds`. The other requests are open.

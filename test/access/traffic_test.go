@@ -45,12 +45,12 @@ func checkTopNamesALoopingClient(t *testing.T, c *clustertest.Cluster, allocatio
 	hostName, err := os.Hostname()
 	require.NoError(t, err)
 	var list client.Connections
-	// A client whose poll has timed out is disconnected until its next one.
+	// A client whose poll has timed out is disconnected until its next one, and its host name is recorded after its connection.
 	harness.WaitUntilTrue(t, "the list has the client once", func() bool {
 		list = client.Connections{}
 		c.MustRunJSON(&list, "clients", "list")
 		list.Clients = slices.DeleteFunc(list.Clients, func(info client.Connection) bool { return info.KeyID != u.key.ID })
-		return len(list.Clients) == 1
+		return len(list.Clients) == 1 && list.Clients[0].HostName != ""
 	})
 	require.Equal(t, []string{"alice", hostName}, []string{list.Clients[0].KeyName, list.Clients[0].HostName})
 }
