@@ -186,3 +186,12 @@ With empty Go caches on an idle machine, a run then passed in 982 s, of which th
 A second run of that commit took 969 s, and [failed in one test](bugs/refusal-after-eight-seconds.md).
 A third failed in the fault test, on a bug of the product that needed a starved machine: a put was refused with 7 members reachable.
 That test's six clusters run closed loops, and had reserved 8 cores, so they ran beside both runs of the mount's tests and the instrumented unit tests, at a load average of 275. They now reserve three each.
+
+## Mutants that survive a change elsewhere
+
+The pre-merge check selects mutants by the files that they edit, so CI found two that other changes had let survive.
+
+| Mutant | Cause | Fix |
+|---|---|---|
+| `queueing-counts-as-failure` | The fix for busy allocations raised the goodput under overload, to 1,027 and 1,143 operations with the mutant, against a bound of 800 | The bound is now the whole capacity, 1,200. The product has 1,340 and 1,438 |
+| `repeated-write-gets-new-id-in-simulator` | The schedules changed. 14 of the first 120 catch it, and none of the first 30 | 60 schedules |

@@ -13,7 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-var mountScheduleCount = flag.Uint64("mount-schedules", 30, "number of schedules of TestRangeWritesAndLocks")
+var mountScheduleCount = flag.Uint64("mount-schedules", 60, "number of schedules of TestRangeWritesAndLocks")
 
 // runMountSchedule adds the writes of mounts to a random schedule with routers.
 func (s *simulation) runMountSchedule() {

@@ -154,7 +154,7 @@ func TestSlownessCreatesNoWork(t *testing.T) {
 		require.Zero(t, normal.lateCount+normal.refusalCount+normal.failureCount)
 		// Longer rounds make more writes of one allocation overlap, and those take further ballots.
 		require.LessOrEqual(t, overloaded.getRequestsPerSuccess(), 1.5*normal.getRequestsPerSuccess())
-		require.GreaterOrEqual(t, overloaded.timelyCount, overloadSeconds*overloadCapacity*2/3)
+		require.GreaterOrEqual(t, overloaded.timelyCount, overloadSeconds*overloadCapacity)
 		require.Zero(t, overloaded.failureCount)
 		require.Zero(t, recovered.lateCount+recovered.refusalCount+recovered.failureCount)
 	})

@@ -30,7 +30,8 @@ with start_mounts([ALLOCATION, "--timeout", "6s"]) as (cluster, mount):
     cluster.wait_healthy()
     cluster.require_cli("repair", "pause")
     kill_processes(cluster, 0, 1, 2)
-    cluster.require_cli("put", "-", "film/file", stdin=os.urandom(1 << 20))
+    # An open already fetches the content of a file with one stripe.
+    cluster.require_cli("put", "-", "film/file", stdin=os.urandom(4 << 20))
     cluster.start(0, 1, 2)
     descriptor = os.open(mount / "file", os.O_RDONLY)
     opened_version = json.loads(put_probe().stdout)["version"]
